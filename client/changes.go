@@ -129,6 +129,9 @@ type Summary struct {
 	Data []PrefixCount
 	// BroughtBack counts the writes that an earlier rewind took back and this one brings back.
 	BroughtBack uint64
+	// Estimated says that the counts of keys come from a sample, of which Samples has some. Discarded and BroughtBack are exact.
+	// It is set only if an estimate was allowed.
+	Estimated bool
 	// Unjudged is for a diff with a Where.
 	Unjudged Unjudged
 }
@@ -149,7 +152,7 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 			s.Total.add(counts)
 		}
 	}
-	s.Samples, s.BroughtBack = each(sum.Samples, changeOf), sum.BroughtBack
+	s.Samples, s.BroughtBack, s.Estimated = each(sum.Samples, changeOf), sum.BroughtBack, sum.Estimated
 	s.Data = each(slices.DeleteFunc(sum.Data, none), prefixCountOf)
 	return s, nil
 }
@@ -173,6 +176,8 @@ type DiffOptions struct {
 	AfterRewind *View
 	// Where is as in ScanOptions, over key, before and after. Those are null where the key does not exist.
 	Where string
+	// MayEstimate lets a summary without AfterRewind or Where be Estimated, if an exact one takes over two seconds.
+	MayEstimate bool
 	// Limit, Start and Unordered are as in ScanOptions.
 	Limit     int
 	Start     []byte
@@ -197,7 +202,9 @@ func (c *Client) DiffSummaryWhere(ctx context.Context, spans []Span, from, to Ti
 // SummarizeDiff is DiffSummary with all of a diff's options but Limit.
 func (c *Client) SummarizeDiff(ctx context.Context, spans []Span, opts DiffOptions) (Summary, error) {
 	opts.Limit = 0
-	return summarize(c.diff(ctx, spans, opts, &pb.DiffQuery{Summary: true, Where: opts.Where}))
+	return summarizeSoon(ctx, c, opts.MayEstimate && opts.AfterRewind == nil && opts.Where == "", func(ctx context.Context, estimate bool) (Summary, error) {
+		return summarize(c.diff(ctx, spans, opts, &pb.DiffQuery{Summary: true, Where: opts.Where, Estimate: estimate}))
+	})
 }
 
 func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, q *pb.DiffQuery) iter.Seq2[*pb.PageResult, error] {

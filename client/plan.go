@@ -51,6 +51,8 @@ type RewindPlan struct {
 	// AcceptOldHistory lets a filtered rewind or an undo reach writes of releases before 0.3.0, and accepts that it may then bring
 	// back a key that a span delete erased, or leave such a transaction half in force. Without it, the error is ErrRefused.
 	AcceptOldHistory bool
+	// MayEstimate lets the preview of a rewind without a filter be Estimated, if an exact one takes over two seconds.
+	MayEstimate bool
 	// Reason is kept in the rewind's record.
 	Reason string
 	// Token, if set, makes starting the plan again harmless: a user who has used the token before gets the

@@ -279,9 +279,11 @@ func (p *Preview) compute(ctx context.Context) error {
 		case i == 1:
 			uncounted, errs[i] = p.count(ctx, at)
 		case i == 0:
-			q := meant.query(at, ChangeOptions{}, true)
-			q.opts.Pinned = p.pin.Held()
-			p.Summary, errs[i] = c.summarizeList(ctx, meant.list, q)
+			p.Summary, errs[i] = summarizeSoon(ctx, c, p.Plan.MayEstimate && meant.list == nil, func(ctx context.Context, estimate bool) (Summary, error) {
+				q := meant.query(at, ChangeOptions{}, true)
+				q.opts.Pinned, q.kind.GetPlan().Estimate = p.pin.Held(), estimate
+				return c.summarizeList(ctx, meant.list, q)
+			})
 		case i == 2:
 			errs[i] = p.countEarlier(ctx)
 		case i == 5:

@@ -43,7 +43,7 @@ func ofPlan(about string, amend func(*client.RewindPlan, client.Timestamp)) step
 			return "", err
 		}
 		p := n.preview
-		return fmt.Sprintf("keys=%d undone=%d kept=%d discarded=%d", p.Total.Keys(), p.Account.Undone, p.Account.Kept, p.Account.Discarded), p.Refusal
+		return fmt.Sprintf("keys=%d undone=%d kept=%d discarded=%d estimated=%t", p.Total.Keys(), p.Account.Undone, p.Account.Kept, p.Account.Discarded, p.Estimated), p.Refusal
 	})
 }
 
@@ -62,11 +62,11 @@ func init() {
 	steps["preview"] = ofPlan("preview by tag", func(*client.RewindPlan, client.Timestamp) {})
 	steps["dependents"] = ofPlan("preview by tag, with --dependents undo", func(p *client.RewindPlan, _ client.Timestamp) { p.Dependents = client.UndoDependents })
 	steps["plain"] = ofPlan("preview without a filter", func(p *client.RewindPlan, to client.Timestamp) {
-		p.Spans, p.To, p.Filter = invoices, to, client.Filter{}
+		p.Spans, p.To, p.Filter, p.MayEstimate = invoices, to, client.Filter{}, true
 	})
 	steps["diff"] = ofDeploy("summarize the changes since it began", func(n *node, ctx context.Context, d deploy) (string, error) {
-		s, err := n.db.DiffSummary(ctx, invoices, n.before(d), 0)
-		return fmt.Sprint("keys=", s.Total.Keys()), err
+		s, err := n.db.SummarizeDiff(ctx, invoices, client.DiffOptions{From: n.before(d), MayEstimate: true})
+		return fmt.Sprint("keys=", s.Total.Keys(), " estimated=", s.Estimated), err
 	})
 	steps["changes"] = ofPreview("list the preview's changes", func(n *node, ctx context.Context) (string, error) {
 		listed := 0

@@ -20,8 +20,11 @@ type diffFlags struct {
 	after    afterFlag
 	limit    countFlag
 	summary  bool
+	exact    bool
 	aggregateFlags
 }
+
+const exactUsage = "compare every key, however long that takes, as --json always does"
 
 func diffCommand(a *app) *cobra.Command {
 	var f diffFlags
@@ -46,6 +49,7 @@ With --after-rewind, --from may be left out, to list what that rewind would chan
 	f.after.add(cmd, "to")
 	cmd.Flags().Var(&f.limit, "limit", "stop after this many keys")
 	cmd.Flags().BoolVar(&f.summary, "summary", false, "count the changes by tag, with samples")
+	cmd.Flags().BoolVar(&f.exact, "exact", false, "with --summary: "+exactUsage)
 	f.add(cmd, overChanges, "limit", "summary")
 	cmd.MarkFlagsMutuallyExclusive("limit", "summary")
 	cmd.MarkFlagsMutuallyExclusive("count", "summary")
@@ -89,7 +93,7 @@ func (a *app) diff(ctx context.Context, f *diffFlags) error {
 	} else if f.AfterRewind != nil && from > f.AfterRewind.At() {
 		return usagef("--from is %s, which is after the preview, %s", a.describe(from), a.describe(f.AfterRewind.At()))
 	}
-	opts := client.DiffOptions{From: from, To: to, AfterRewind: f.AfterRewind, Where: f.Where, Limit: int(f.limit)}
+	opts := client.DiffOptions{From: from, To: to, AfterRewind: f.AfterRewind, Where: f.Where, Limit: int(f.limit), MayEstimate: !f.exact && !a.json}
 	if f.summary {
 		return a.diffSummary(ctx, spans, opts, f)
 	}
@@ -117,7 +121,7 @@ func (a *app) diffSummary(ctx context.Context, spans []client.Span, opts client.
 		return cmp.Or(a.printJSON(result.DiffSummaryOf(opts.From, summary)), short)
 	}
 	a.printf("Changes in %s\n  from %s\n  to   %s%s", view.Spans(spans, len(spans)), a.describe(opts.From), a.describe(summary.At), f.after.why())
-	if summary.Total.Keys() == 0 {
+	if summary.Total.Keys() == 0 && !summary.Estimated {
 		a.printf("\nNothing changed.")
 	}
 	a.printSummary(summary, changeStyle{})

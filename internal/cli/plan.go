@@ -25,6 +25,7 @@ var rewindStyle = changeStyle{view.Style{Rewind: true}}
 
 // planFlags are shared by rewind and undo.
 type planFlags struct {
+	exact                  bool
 	dryRun, yes, noPreview bool
 	reason                 string
 	acceptOldHistory       bool
@@ -33,6 +34,7 @@ type planFlags struct {
 
 func (f *planFlags) add(cmd *cobra.Command) {
 	f.addConsent(cmd)
+	cmd.Flags().BoolVar(&f.exact, "exact", false, exactUsage)
 	cmd.Flags().BoolVar(&f.acceptOldHistory, "accept-old-history", false, "repair or undo writes of releases before 0.3.0, which may revive erased keys or cut transactions")
 	f.changeFlags.add(cmd, "with --dry-run: ")
 }
@@ -68,6 +70,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 	given, report := plan, &result.RewindReport{}
 	if !f.noPreview {
 		const counting = "Counting what would change"
+		plan.MayEstimate = !f.exact && !a.json
 		progress, set := a.following(counting)
 		preview, err := a.client.Preview(client.WithProgress(ctx, func(p client.Progress) { set(counting + ": " + p.String()) }), plan)
 		progress.stop()

@@ -166,6 +166,8 @@ func (a *app) printPreview(ctx context.Context, p *client.Preview) {
 		a.printRediscarded(outcome)
 	}
 	switch {
+	case p.Estimated:
+		a.printf("This changes about %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
 	case p.Total.Keys() > 0:
 		a.printf("This changes %s and discards %s.", view.Effect(p.Total), text.Count(p.Total.Discarded, "write"))
 	case p.Total.Discarded > 0:

@@ -17,7 +17,9 @@ const (
 )
 
 func (a *app) printSummary(summary client.Summary, style changeStyle) {
-	a.printTags(summary, style)
+	if a.printTags(summary, style); summary.Estimated {
+		a.printf("%s Add --exact to compare them all.", view.Estimated)
+	}
 	a.printSamples(summary.Samples, style)
 }
 

@@ -1,6 +1,6 @@
 package main
 
-// Faults in abridging the chain of a busy key.
+// Faults in abridging the chain of a busy key, and in reading only the suspects' keys.
 func init() {
 	const abridge, adds = "storage/mvcc/abridge.go", "storage/mvcc/index_adds.go"
 	busy := func(name, file, old, replacement string) fault {
@@ -12,10 +12,12 @@ func init() {
 			{abridge, "p.abridger.summed && mayOverflow", "false && mayOverflow"},
 		}},
 		busy("an undo takes a plain rewind's writes together", abridge, "n.Switched || n.Undone == s.at", "n.Switched"),
-		busy("a run takes in a discarded add", abridge, "&& exceptions.Any() {", "&& false {"),
+		busy("a run takes in a discarded add", abridge, "need.Suspects = &pb.Suspects{Until: math.MaxInt64, Times: narrowed.Times}", "need.Suspects = nil"),
 		busy("a leap passes a chosen add", adds, "chosen: slices.ContainsFunc(filters, s.hasWriter)", "chosen: false"),
 		busy("a leap passes a put", adds, "onlyAdds && isSmallAdd(changes[end].facts)", "onlyAdds || isSmallAdd(changes[end].facts)"),
 		busy("a leap passes a gap in the index", adds, "min(x.resumed, at))", "0)"),
+		inRule("a plan stops growing outward too soon", "cluster/repair/suspects.go", "!p.suspects.Has(at) && !p.whole.has(n)", "at < 0"),
+		inRule("a transaction of several writes is taken to be whole", "storage/chain/rule.go", "w.Count == 1 && w.SpanSum == 0 && w.Kind < Add", "w.Kind < Add"),
 		busy("a page of a key goes on by position", "storage/query/chains.go", "mvcc.Need{After: int64(q.Skip)}", "mvcc.Need{}"),
 	)
 }

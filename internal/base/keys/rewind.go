@@ -92,6 +92,8 @@ func checkLeave(spans, leave []*pb.Span) error {
 func CheckPreview(p *pb.PreviewRewind) error {
 	if p.GetAt() <= 0 {
 		return invalid("a preview needs a timestamp")
+	} else if p.Rule.GetSuspects() != nil {
+		return invalid("only a planner may name suspects")
 	}
 	if err := cmp.Or(CheckSpans(p.Spans), checkPast(p.To, p.At), checkSearch(p), checkRule(p.Rule), checkNotCounters(p.NotCounters), checkFixPreview(p)); err != nil {
 		return err

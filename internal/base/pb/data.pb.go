@@ -2293,6 +2293,8 @@ type DiffQuery struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	From    int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Summary bool                   `protobuf:"varint,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The summary may be estimated, unless the query has more. It needs cluster version 6.
+	Estimate bool `protobuf:"varint,1300,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	// As in RowsQuery, over key, before and after.
 	Where     string     `protobuf:"bytes,160,opt,name=where,proto3" json:"where,omitempty"`
 	Aggregate *Aggregate `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
@@ -2346,6 +2348,13 @@ func (x *DiffQuery) GetSummary() bool {
 	return false
 }
 
+func (x *DiffQuery) GetEstimate() bool {
+	if x != nil {
+		return x.Estimate
+	}
+	return false
+}
+
 func (x *DiffQuery) GetWhere() string {
 	if x != nil {
 		return x.Where
@@ -2395,6 +2404,8 @@ type PlanQuery struct {
 	AfterRewind *AfterRewind   `protobuf:"bytes,401,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
 	// Leaves out of a list the keys that are unchanged, unless they are conflicts.
 	SkipUnchanged bool `protobuf:"varint,150,opt,name=skip_unchanged,json=skipUnchanged,proto3" json:"skip_unchanged,omitempty"`
+	// The summary of a rewind without a filter may be estimated. It needs cluster version 6.
+	Estimate bool `protobuf:"varint,1300,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	// The answer is instead the trends. Only a node of release 0.5.0 asks that.
 	Counters bool `protobuf:"varint,151,opt,name=counters,proto3" json:"counters,omitempty"`
 	// The answer is instead the numbers that the writes after to which the rule chooses have lowered, or those that an undo would lower itself.
@@ -2544,6 +2555,13 @@ func (x *PlanQuery) GetAfterRewind() *AfterRewind {
 func (x *PlanQuery) GetSkipUnchanged() bool {
 	if x != nil {
 		return x.SkipUnchanged
+	}
+	return false
+}
+
+func (x *PlanQuery) GetEstimate() bool {
+	if x != nil {
+		return x.Estimate
 	}
 	return false
 }
@@ -4085,7 +4103,9 @@ type Summary struct {
 	// The keys that a rewind concerns and in which a put or an add has changed a value, as is never done in an outbox.
 	Data []*PrefixCount `protobuf:"bytes,11,rep,name=data,proto3" json:"data,omitempty"`
 	// How many writes it brings back that an earlier rewind took back.
-	BroughtBack   uint64 `protobuf:"varint,5,opt,name=brought_back,json=broughtBack,proto3" json:"brought_back,omitempty"`
+	BroughtBack uint64 `protobuf:"varint,5,opt,name=brought_back,json=broughtBack,proto3" json:"brought_back,omitempty"`
+	// The counts of keys come from a sample, and samples has some of that. Those of writes are exact.
+	Estimated     bool `protobuf:"varint,1300,opt,name=estimated,proto3" json:"estimated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4146,6 +4166,13 @@ func (x *Summary) GetBroughtBack() uint64 {
 		return x.BroughtBack
 	}
 	return 0
+}
+
+func (x *Summary) GetEstimated() bool {
+	if x != nil {
+		return x.Estimated
+	}
+	return false
 }
 
 // TagSummary counts keys by the tag of their newest version.
@@ -4829,13 +4856,15 @@ const file_data_proto_rawDesc = "" +
 	"\x05check\x18\xec\x0e \x01(\v2\x12.ebb.v1.CheckQueryR\x05check\"O\n" +
 	"\fHistoryQuery\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12#\n" +
-	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\xbb\x01\n" +
+	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\xd8\x01\n" +
 	"\tDiffQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x18\n" +
-	"\asummary\x18\x02 \x01(\bR\asummary\x12\x15\n" +
+	"\asummary\x18\x02 \x01(\bR\asummary\x12\x1b\n" +
+	"\bestimate\x18\x94\n" +
+	" \x01(\bR\bestimate\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\x8a\x06\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xa7\x06\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -4858,6 +4887,8 @@ const file_data_proto_rawDesc = "" +
 	"\bpremises\x18\x90\x03 \x01(\v2\x15.ebb.v1.PremisesQueryR\bpremises\x127\n" +
 	"\fafter_rewind\x18\x91\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\x12&\n" +
 	"\x0eskip_unchanged\x18\x96\x01 \x01(\bR\rskipUnchanged\x12\x1b\n" +
+	"\bestimate\x18\x94\n" +
+	" \x01(\bR\bestimate\x12\x1b\n" +
 	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\x12(\n" +
 	"\x0flowered_numbers\x18\xb0\t \x01(\bR\x0eloweredNumbers\x12\x19\n" +
 	"\arevival\x18\xb1\t \x01(\bR\arevival\"K\n" +
@@ -5011,12 +5042,14 @@ const file_data_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\"M\n" +
 	"\x05Trend\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1a\n" +
-	"\bcounting\x18\x02 \x01(\x04R\bcountingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xbf\x01\n" +
+	"\bcounting\x18\x02 \x01(\x04R\bcountingJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xde\x01\n" +
 	"\aSummary\x12&\n" +
 	"\x04tags\x18\x01 \x03(\v2\x12.ebb.v1.TagSummaryR\x04tags\x12(\n" +
 	"\asamples\x18\x02 \x03(\v2\x0e.ebb.v1.ChangeR\asamples\x12'\n" +
 	"\x04data\x18\v \x03(\v2\x13.ebb.v1.PrefixCountR\x04data\x12!\n" +
-	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBackJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\n" +
+	"\fbrought_back\x18\x05 \x01(\x04R\vbroughtBack\x12\x1d\n" +
+	"\testimated\x18\x94\n" +
+	" \x01(\bR\testimatedJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05J\x04\b\x06\x10\aJ\x04\b\n" +
 	"\x10\v\"\x87\x02\n" +
 	"\n" +
 	"TagSummary\x12\x10\n" +

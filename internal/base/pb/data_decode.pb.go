@@ -570,6 +570,8 @@ func (m *DiffQuery) decode(data []byte, borrow bool) error {
 			m.From = int64(d.varint())
 		case 2:
 			m.Summary = d.varint() != 0
+		case 1300:
+			m.Estimate = d.varint() != 0
 		case 160:
 			m.Where = d.string()
 		case 161:
@@ -623,6 +625,8 @@ func (m *PlanQuery) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.AfterRewind).decode(d.delimited(), borrow))
 		case 150:
 			m.SkipUnchanged = d.varint() != 0
+		case 1300:
+			m.Estimate = d.varint() != 0
 		case 151:
 			m.Counters = d.varint() != 0
 		case 1200:
@@ -1065,6 +1069,8 @@ func (m *Summary) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Data).decode(d.delimited(), borrow))
 		case 5:
 			m.BroughtBack = d.varint()
+		case 1300:
+			m.Estimated = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

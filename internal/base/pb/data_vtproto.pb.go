@@ -675,6 +675,7 @@ func (m *DiffQuery) CloneVT() *DiffQuery {
 	r := new(DiffQuery)
 	r.From = m.From
 	r.Summary = m.Summary
+	r.Estimate = m.Estimate
 	r.Where = m.Where
 	r.Aggregate = m.Aggregate.CloneVT()
 	r.AfterRewind = m.AfterRewind.CloneVT()
@@ -708,6 +709,7 @@ func (m *PlanQuery) CloneVT() *PlanQuery {
 	r.Premises = m.Premises.CloneVT()
 	r.AfterRewind = m.AfterRewind.CloneVT()
 	r.SkipUnchanged = m.SkipUnchanged
+	r.Estimate = m.Estimate
 	r.Counters = m.Counters
 	r.LoweredNumbers = m.LoweredNumbers
 	r.Revival = m.Revival
@@ -1251,6 +1253,7 @@ func (m *Summary) CloneVT() *Summary {
 	}
 	r := new(Summary)
 	r.BroughtBack = m.BroughtBack
+	r.Estimated = m.Estimated
 	if rhs := m.Tags; rhs != nil {
 		tmpContainer := make([]*TagSummary, len(rhs))
 		for k, v := range rhs {
@@ -3254,6 +3257,18 @@ func (m *DiffQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Estimate {
+		i--
+		if m.Estimate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.AfterRewind != nil {
 		size, err := m.AfterRewind.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3334,6 +3349,18 @@ func (m *PlanQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Estimate {
+		i--
+		if m.Estimate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Revival {
 		i--
@@ -5074,6 +5101,18 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Estimated {
+		i--
+		if m.Estimated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x51
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Data) > 0 {
 		for iNdEx := len(m.Data) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Data[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -6327,6 +6366,9 @@ func (m *DiffQuery) SizeVT() (n int) {
 		l = m.AfterRewind.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Estimate {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6404,6 +6446,9 @@ func (m *PlanQuery) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Revival {
+		n += 3
+	}
+	if m.Estimate {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7012,6 +7057,9 @@ func (m *Summary) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Estimated {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

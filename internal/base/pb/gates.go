@@ -10,7 +10,8 @@ type Gate uint32
 
 // The gates of cluster version 6. Each says what a node of release 0.5.0 would get wrong.
 const (
-	// GateAbridged is for the notes of adds in the index of changes, which it would find malformed, and for ChainsQuery.abridged.
+	// GateAbridged is for the notes in the index of changes, which it would misread, and for the fields by which a query reads less:
+	// ChainsQuery.abridged, Rule.suspects and the estimates.
 	GateAbridged Gate = Version6
 	// GateCounters is declared counters. It would drop the setting, accept a write that lowers one, and set them back in a repair.
 	GateCounters Gate = Version6

@@ -82,7 +82,9 @@ type Rule struct {
 	// The commit timestamp of the rewind that this one undoes.
 	Undoes int64 `protobuf:"varint,3,opt,name=undoes,proto3" json:"undoes,omitempty"`
 	// The rewind is plain, and covers only those keys of its spans that its Exceptions list.
-	Listed        bool `protobuf:"varint,4,opt,name=listed,proto3" json:"listed,omitempty"`
+	Listed bool `protobuf:"varint,4,opt,name=listed,proto3" json:"listed,omitempty"`
+	// Only a planner sets this, and only with UNDO, when it asks the ranges. It needs cluster version 6.
+	Suspects      *Suspects `protobuf:"bytes,1300,opt,name=suspects,proto3" json:"suspects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,67 @@ func (x *Rule) GetListed() bool {
 	return false
 }
 
+func (x *Rule) GetSuspects() *Suspects {
+	if x != nil {
+		return x.Suspects
+	}
+	return nil
+}
+
+// Suspects are the good transactions that a rewind may discard: those made at some timestamps, which are sorted, and all after until.
+// The others do not count towards it, and their keys need not be read.
+type Suspects struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Until         int64                  `protobuf:"varint,1,opt,name=until,proto3" json:"until,omitempty"`
+	Times         []int64                `protobuf:"varint,2,rep,packed,name=times,proto3" json:"times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspects) Reset() {
+	*x = Suspects{}
+	mi := &file_rule_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspects) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspects) ProtoMessage() {}
+
+func (x *Suspects) ProtoReflect() protoreflect.Message {
+	mi := &file_rule_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspects.ProtoReflect.Descriptor instead.
+func (*Suspects) Descriptor() ([]byte, []int) {
+	return file_rule_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Suspects) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *Suspects) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
 // Exceptions is a piece of what the planner has worked out for a rewind. Of two pieces that
 // disagree, the one with the higher sequence number holds.
 type Exceptions struct {
@@ -170,7 +233,7 @@ type Exceptions struct {
 
 func (x *Exceptions) Reset() {
 	*x = Exceptions{}
-	mi := &file_rule_proto_msgTypes[1]
+	mi := &file_rule_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +245,7 @@ func (x *Exceptions) String() string {
 func (*Exceptions) ProtoMessage() {}
 
 func (x *Exceptions) ProtoReflect() protoreflect.Message {
-	mi := &file_rule_proto_msgTypes[1]
+	mi := &file_rule_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +258,7 @@ func (x *Exceptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exceptions.ProtoReflect.Descriptor instead.
 func (*Exceptions) Descriptor() ([]byte, []int) {
-	return file_rule_proto_rawDescGZIP(), []int{1}
+	return file_rule_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Exceptions) GetSequence() uint64 {
@@ -269,7 +332,7 @@ type Replayed struct {
 
 func (x *Replayed) Reset() {
 	*x = Replayed{}
-	mi := &file_rule_proto_msgTypes[2]
+	mi := &file_rule_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +344,7 @@ func (x *Replayed) String() string {
 func (*Replayed) ProtoMessage() {}
 
 func (x *Replayed) ProtoReflect() protoreflect.Message {
-	mi := &file_rule_proto_msgTypes[2]
+	mi := &file_rule_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +357,7 @@ func (x *Replayed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replayed.ProtoReflect.Descriptor instead.
 func (*Replayed) Descriptor() ([]byte, []int) {
-	return file_rule_proto_rawDescGZIP(), []int{2}
+	return file_rule_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Replayed) GetKey() []byte {
@@ -330,19 +393,24 @@ var File_rule_proto protoreflect.FileDescriptor
 const file_rule_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"rule.proto\x12\x06ebb.v1\x1a\ffilter.proto\"\xc2\x01\n" +
+	"rule.proto\x12\x06ebb.v1\x1a\ffilter.proto\"\xf1\x01\n" +
 	"\x04Rule\x12&\n" +
 	"\x06filter\x18\x01 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x127\n" +
 	"\n" +
 	"dependents\x18\x02 \x01(\x0e2\x17.ebb.v1.Rule.DependentsR\n" +
 	"dependents\x12\x16\n" +
 	"\x06undoes\x18\x03 \x01(\x03R\x06undoes\x12\x16\n" +
-	"\x06listed\x18\x04 \x01(\bR\x06listed\")\n" +
+	"\x06listed\x18\x04 \x01(\bR\x06listed\x12-\n" +
+	"\bsuspects\x18\x94\n" +
+	" \x01(\v2\x10.ebb.v1.SuspectsR\bsuspects\")\n" +
 	"\n" +
 	"Dependents\x12\b\n" +
 	"\x04KEEP\x10\x00\x12\b\n" +
 	"\x04UNDO\x10\x01\x12\a\n" +
-	"\x03CUT\x10\x02\"\x80\x02\n" +
+	"\x03CUT\x10\x02\"6\n" +
+	"\bSuspects\x12\x14\n" +
+	"\x05until\x18\x01 \x01(\x03R\x05until\x12\x14\n" +
+	"\x05times\x18\x02 \x03(\x03R\x05times\"\x80\x02\n" +
 	"\n" +
 	"Exceptions\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\"\n" +
@@ -373,23 +441,25 @@ func file_rule_proto_rawDescGZIP() []byte {
 }
 
 var file_rule_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_rule_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_rule_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_rule_proto_goTypes = []any{
 	(Rule_Dependents)(0), // 0: ebb.v1.Rule.Dependents
 	(*Rule)(nil),         // 1: ebb.v1.Rule
-	(*Exceptions)(nil),   // 2: ebb.v1.Exceptions
-	(*Replayed)(nil),     // 3: ebb.v1.Replayed
-	(*Filter)(nil),       // 4: ebb.v1.Filter
+	(*Suspects)(nil),     // 2: ebb.v1.Suspects
+	(*Exceptions)(nil),   // 3: ebb.v1.Exceptions
+	(*Replayed)(nil),     // 4: ebb.v1.Replayed
+	(*Filter)(nil),       // 5: ebb.v1.Filter
 }
 var file_rule_proto_depIdxs = []int32{
-	4, // 0: ebb.v1.Rule.filter:type_name -> ebb.v1.Filter
+	5, // 0: ebb.v1.Rule.filter:type_name -> ebb.v1.Filter
 	0, // 1: ebb.v1.Rule.dependents:type_name -> ebb.v1.Rule.Dependents
-	3, // 2: ebb.v1.Exceptions.values:type_name -> ebb.v1.Replayed
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 2: ebb.v1.Rule.suspects:type_name -> ebb.v1.Suspects
+	4, // 3: ebb.v1.Exceptions.values:type_name -> ebb.v1.Replayed
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_rule_proto_init() }
@@ -404,7 +474,7 @@ func file_rule_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rule_proto_rawDesc), len(file_rule_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,27 @@ func (m *Rule) decode(data []byte, borrow bool) error {
 			m.Undoes = int64(d.varint())
 		case 4:
 			m.Listed = d.varint() != 0
+		case 1300:
+			d.check(orNew(&m.Suspects).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *Suspects) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *Suspects) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *Suspects) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Until = int64(d.varint())
+		case 2:
+			for end := unpack(&d, wireVarint, &m.Times); d.before(end); {
+				m.Times = append(m.Times, int64(d.varint()))
+			}
 		default:
 			d.unknown(&m.unknownFields)
 		}

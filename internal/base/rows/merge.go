@@ -36,7 +36,7 @@ func AddPrefixes(into, from []*pb.PrefixCount) []*pb.PrefixCount {
 // AddSummary adds from, a summary of other keys, to into. Tags stay sorted by name and the
 // samples are those with the lowest keys, so the order of additions does not matter.
 func AddSummary(into, from *pb.Summary) {
-	into.BroughtBack += from.GetBroughtBack()
+	into.BroughtBack, into.Estimated = into.BroughtBack+from.GetBroughtBack(), into.Estimated || from.GetEstimated()
 	into.Data = AddPrefixes(into.Data, from.GetData())
 	into.Tags = merge(into.Tags, from.GetTags(), CompareTags, func(a, b *pb.TagSummary) *pb.TagSummary {
 		return &pb.TagSummary{

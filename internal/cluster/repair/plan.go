@@ -99,24 +99,27 @@ type Limits struct {
 	SliceWrites uint64
 	// LookUps is the most transactions that are sought by their timestamps in one question.
 	LookUps int
+	// A plan grows outward if one write in SparseRatio or fewer is chosen, and until it has more Suspects.
+	SparseRatio uint64
+	Suspects    int
 }
 
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
 var (
 	NodeLimits = Limits{
 		PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512,
-		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 16 << 10,
+		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 16 << 10, SparseRatio: 32, Suspects: 64 << 10,
 	}
 	SmallLimits = Limits{
 		PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3,
-		CensusWrites: 2, GivenBytes: 100, SliceWrites: 4, LookUps: 2,
+		CensusWrites: 2, GivenBytes: 100, SliceWrites: 4, LookUps: 2, SparseRatio: 1, Suspects: 12,
 	}
 )
 
 // Thinned returns the limits with which a little damage is cut into slices, and told to the ranges in rounds, as a lot is.
 func (l Limits) Thinned() Limits {
 	small := SmallLimits
-	l.FewRanges, l.LookUps = small.FewRanges, small.LookUps
+	l.FewRanges, l.LookUps, l.SparseRatio = small.FewRanges, small.LookUps, small.SparseRatio
 	l.CensusWrites, l.GivenBytes, l.SliceWrites = small.CensusWrites, small.GivenBytes, small.SliceWrites
 	return l
 }
@@ -148,6 +151,10 @@ type Plan struct {
 	env *Env
 	// abridged says that every node can abridge its chains.
 	abridged bool
+	// suspects is nil unless the plan has grown outward.
+	suspects *pb.Suspects
+	// whole has the nodes that are no suspects, and whose one write the plan has read.
+	whole bitset
 	// read tiles Spans with how far they have been read.
 	read []Reading
 	later
@@ -186,21 +193,23 @@ type Plan struct {
 }
 
 // New returns a plan that has read nothing.
-func New(env *Env, spec Spec) *Plan {
-	p := &Plan{Spec: spec, env: env, read: []Reading{{Spans: spec.Spans}}, holder: sched.NewMutex(env.Runtime)}
-	p.abridged = env.Policy != nil && env.Policy().Allows(pb.GateAbridged)
-	p.census.init()
-	p.init(spec.Rule.ByKey())
+func New(env *Env, spec Spec) *Plan { return newPlan(env, spec, false) }
+
+// NewPreview returns one that can also give a Summary, if the rewind is selective.
+func NewPreview(env *Env, spec Spec) *Plan { return newPlan(env, spec, spec.Rule.Selective()) }
+
+func newPlan(env *Env, spec Spec, summarizes bool) *Plan {
+	p := &Plan{Spec: spec, env: env, abridged: env.Policy != nil && env.Policy().Allows(pb.GateAbridged)}
+	p.begin(summarizes)
 	return p
 }
 
-// NewPreview returns one that can also give a Summary, if the rewind is selective.
-func NewPreview(env *Env, spec Spec) *Plan {
-	p := New(env, spec)
-	if spec.Rule.Selective() {
+func (p *Plan) begin(summarizes bool) {
+	p.read, p.holder = []Reading{{Spans: p.Spans}}, sched.NewMutex(p.env.Runtime)
+	p.census.init()
+	if p.init(p.Rule.ByKey()); summarizes {
 		p.summary = new(rows.Sum)
 	}
-	return p
 }
 
 // Close gives the plan's memory back.
@@ -221,7 +230,14 @@ func (p *Plan) At() (at int64) {
 func (p *Plan) Advance(ctx context.Context, at int64) error {
 	if p.firstRead == 0 {
 		defer p.env.reading.join(p)()
+		if p.abridged && p.discards() && p.Rule.Undoes == 0 {
+			return p.growOutward(ctx, at)
+		}
 	}
+	return p.advance(ctx, at)
+}
+
+func (p *Plan) advance(ctx context.Context, at int64) error {
 	meterOf(ctx).begin(pb.Progress_READING, 0)
 	old, round := p.read, p.beginRound(at)
 	p.read, p.round, p.firstRead = []Reading{{p.Spans, at}}, round, cmp.Or(p.firstRead, at)

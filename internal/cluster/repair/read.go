@@ -18,7 +18,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery) err
 	if r.At <= q.Since {
 		return nil
 	}
-	q.Rule, q.To = p.Rule, p.To
+	q.Rule, q.To = p.asked(), p.To
 	if p.round != nil {
 		q.CensusLimit = p.env.CensusWrites
 	}
@@ -36,7 +36,7 @@ func (p *Plan) searchChains(ctx context.Context, r Reading, q *pb.ChainsQuery, v
 	if r.At <= q.Since {
 		return nil
 	}
-	q.Rule, q.To = cmp.Or(q.Rule, p.Rule), cmp.Or(q.To, p.To)
+	q.Rule, q.To = cmp.Or(q.Rule, p.asked()), cmp.Or(q.To, p.To)
 	return p.eachPage(ctx, r, q, func(_ *pb.Span, page *pb.PageResult) error {
 		var chains chain.Page
 		if err := chains.Unpack(page.Chains, q.To); err != nil || len(chains.Chains) == 0 {
@@ -186,7 +186,7 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 			return ErrStale
 		}
 		l, passing := p.open(head), head.Form&chain.Passing != 0
-		if p.cuts {
+		if p.cuts || p.suspects != nil {
 			chain.Guess(page.Writes[next:head.End])
 		}
 		for ; next < head.End; next++ {
@@ -195,8 +195,12 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 			}
 			w, n := &page.Writes[next], uint32(root)
 			if w.Role.Open() {
-				if n = p.unit(w, head.Key); p.cuts {
+				if n = p.unit(w, head.Key); p.cuts || w.Whole {
 					part.prints = append(part.prints, chain.Print(p.nodes.at(n).txn, w.Held))
+				}
+				if w.Whole {
+					p.whole = append(p.whole, make(bitset, len(p.firm)-len(p.whole))...)
+					p.whole.set(n, true)
 				}
 			}
 			p.follow(l, w, n, w.At > q.Since && (!passing || w.Kind == chain.Pass), w.At > p.To)

@@ -29,13 +29,14 @@ func (p *Plan) Solve(ctx context.Context) error {
 	if err := p.unfold(ctx); err != nil {
 		return err
 	}
-	holding := slices.Clone(p.holding)
 	p.scratch = ledger{} // a long chain may have made it large
-	p.exceptions, p.account, p.described, p.unchecked = slices.Clone(p.firm), new(pb.Account), described{}, 0
-	if err := p.markAdds(&holding); err != nil {
+	p.account, p.described, p.unchecked = new(pb.Account), described{}, 0
+	holding, err := p.findExceptions()
+	if err != nil {
 		return err
+	} else if p.suspects != nil && len(p.unsuspected()) > 0 { // nothing that comes later should lead to an earlier one
+		return ErrStale
 	}
-	p.exceptions.set(root, false)
 	if err := p.followExceptions(ctx); err != nil {
 		return err
 	}
@@ -55,6 +56,14 @@ func (p *Plan) Solve(ctx context.Context) error {
 		return err
 	}
 	return p.checkFormat1(ctx)
+}
+
+// findExceptions sets those, and counts them by the prefix through which each was first reached.
+func (p *Plan) findExceptions() (holding []uint64, err error) {
+	holding, p.exceptions = slices.Clone(p.holding), slices.Clone(p.firm)
+	err = p.markAdds(&holding)
+	p.exceptions.set(root, false)
+	return holding, err
 }
 
 // Account returns the account as of the last Solve. It is not changed afterwards, except by Locate.

@@ -87,6 +87,8 @@ type Write struct {
 	Moved bool
 	// Counted says that the planner must count the write towards its transaction.
 	Counted bool
+	// Whole marks a put or delete that is not counted, since it is no suspect, and is all of its transaction.
+	Whole bool
 	// Flips says that the rewind switches the write. Decide sets it.
 	Flips bool
 	// Held says that its own key shows its transaction to be an exception. Guess sets it.

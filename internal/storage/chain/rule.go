@@ -46,7 +46,7 @@ func Chooses(f *pb.Filter, by *Writer, at int64) bool {
 func (c *Chain) Assign(to int64, r *pb.Rule) {
 	for i := range c.Writes {
 		w := &c.Writes[i]
-		if w.Txn, w.Role, w.Moved, w.Counted = w.Txn&^Returning, StaysOff, false, false; w.On {
+		if w.Txn, w.Role, w.Moved, w.Counted, w.Whole = w.Txn&^Returning, StaysOff, false, false, false; w.On {
 			w.Role = StaysOn
 		}
 	}
@@ -79,8 +79,8 @@ func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
 			}
 			w.Txn, role = w.Txn|Returning, Returns
 		}
-		if w.Counted = true; w.On {
-			w.Role, w.Moved = role, role == Goes
+		if w.Counted = chosen || r.Suspects.Has(w.At); w.On {
+			w.Role, w.Moved, w.Whole = role, role == Goes, !w.Counted && w.Count == 1 && w.SpanSum == 0 && w.Kind < Add
 		}
 	}
 }
@@ -173,13 +173,21 @@ func (c *Chain) Decide(r *pb.Rule, exceptions Exceptions) (switched bool) {
 	return switched
 }
 
-// Guess is Decide, if the only exceptions are those that a key's own writes show: the writes beneath a put or delete that stays.
+// Guess is Decide, if the only exceptions are those that a key's own writes show: the writes beneath a put or delete that stays,
+// and those that are Whole above one that goes.
 func Guess(writes []Write) {
 	covered := false
 	for i := len(writes) - 1; i >= 0; i-- {
 		w := &writes[i]
 		w.Held = covered && w.Role.Open()
 		w.Flips, covered = w.On != w.Role.Ends(w.Held), covered || w.Role == StaysOn && w.Kind != Add && w.Kind != Pass
+	}
+	for i, gone := 0, false; i < len(writes); i++ {
+		w := &writes[i]
+		if gone && w.Whole && w.Role == Returns {
+			w.Held, w.Flips = true, w.On
+		}
+		gone = gone || w.Role == Goes && w.Kind != Pass
 	}
 }
 
@@ -211,11 +219,6 @@ func (e Exceptions) Has(x Exception) bool {
 		}
 	}
 	return false
-}
-
-// Any reports whether any transaction may be one.
-func (e Exceptions) Any() bool {
-	return slices.ContainsFunc(e, func(piece *pb.Exceptions) bool { return len(piece.GetTransactions()) > 0 })
 }
 
 // Value returns what the planner has worked out for a long chain, or nil.

@@ -51,6 +51,8 @@ const (
 	roleShift  = 3
 	movedBit   = 1 << 6
 	countedBit = 1 << 7
+	// returnsWhole stands for the role of a write that is Whole. Only a planner that names suspects is sent it.
+	returnsWhole = byte(Returns) + 1
 )
 
 var errMalformed = errors.New("malformed chains in a page")
@@ -68,6 +70,9 @@ func Append(buf []byte, form Form, key []byte, base Value, writes []Write, origi
 	for i := range writes {
 		w := &writes[i]
 		head := byte(w.Kind) | byte(w.Role)<<roleShift
+		if w.Whole && w.Role == Returns {
+			head = byte(w.Kind) | returnsWhole<<roleShift
+		}
 		if w.Moved {
 			head |= movedBit
 		}
@@ -132,6 +137,9 @@ func (p *Page) Unpack(packed []byte, origin int64) error {
 			at += in.Varint()
 			p.Writes = append(p.Writes, Write{At: at, Kind: Kind(bits & 7), Role: Role(bits >> roleShift & 7), Moved: bits&movedBit != 0, Counted: bits&countedBit != 0})
 			w := &p.Writes[len(p.Writes)-1]
+			if w.Role == Role(returnsWhole) {
+				w.Role, w.Whole = Returns, true
+			}
 			if w.HasTxn() {
 				w.Txn = binary.LittleEndian.Uint64(in.Fixed(8))
 			}

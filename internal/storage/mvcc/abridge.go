@@ -25,9 +25,11 @@ type Need struct {
 	After, UpTo int64
 	Filter      *pb.Filter
 	Only        func(*chain.Write) bool
-	// Undone also has those that the rewind with this timestamp switched, Switched those that any rewind has, and Puts every put.
-	Undone         int64
-	Switched, Puts bool
+	// Whatever their time, it also has those that Suspects has, if that is set, and that the rewind with the timestamp Undone switched.
+	Suspects *pb.Suspects
+	Undone   int64
+	// Switched adds those that any rewind has switched, Puts every put, and Guarded every write that has premises.
+	Switched, Puts, Guarded bool
 }
 
 // ConcernOf returns the writes to which Chain.Assign gives a say in a rewind.
@@ -37,6 +39,8 @@ func ConcernOf(to int64, r *pb.Rule) Need {
 		return Need{Undone: r.Undoes}
 	case r.Selective() && r.Dependents != pb.Rule_UNDO:
 		return Need{After: to, UpTo: math.MaxInt64, Filter: r.Filter}
+	case r.GetSuspects() != nil: // any put may turn out to be discarded
+		return Need{After: to, UpTo: math.MaxInt64, Filter: r.Filter, Suspects: r.Suspects, Puts: true}
 	}
 	return Need{After: to, UpTo: math.MaxInt64, Switched: !r.Selective()}
 }
@@ -44,8 +48,9 @@ func ConcernOf(to int64, r *pb.Rule) Need {
 // covers reports whether the need's time has a timestamp.
 func (n *Need) covers(at int64) bool { return n.After < at && at <= n.UpTo }
 
-func (n *Need) has(w *chain.Write) bool {
-	return n.covers(w.At) && (n.Filter == nil || w.Chosen(n.Filter)) && (n.Only == nil || n.Only(w)) || n.Puts && w.Kind != chain.Add
+func (n *Need) has(w *chain.Write, s *Stored) bool {
+	return n.covers(w.At) && (n.Filter == nil || w.Chosen(n.Filter)) && (n.Only == nil || n.Only(w)) ||
+		n.Suspects != nil && n.Suspects.Has(w.At) || n.Puts && w.Kind != chain.Add || n.Guarded && len(s.Premises) > 0
 }
 
 // smallNumber bounds the results of the adds in a run. So whatever lies beneath it, no part of a run adds as much as twice this.
@@ -142,7 +147,7 @@ func (h *History) abridge() int64 {
 	w := &p.versions[last]
 	result, small := resultOf(&h.decoded)
 	switch _, named := slices.BinarySearch(a.named, w.At); {
-	case named || w.Kind == chain.Absent || w.Kind == chain.Add && !small || slices.ContainsFunc(a.needs, func(n Need) bool { return n.has(w) }):
+	case named || w.Kind == chain.Absent || w.Kind == chain.Add && !small || slices.ContainsFunc(a.needs, func(n Need) bool { return n.has(w, &h.decoded) }):
 		a.bound = math.MaxInt64
 	case w.At <= a.bound:
 		a.begin(last, w)
@@ -171,9 +176,12 @@ func (a *abridger) begin(index int, w *chain.Write) {
 	}
 }
 
-// boundBelow returns the latest end of a need's time that is below a timestamp.
+// boundBelow returns the latest suspect or end of a need's time that is below a timestamp.
 func boundBelow(at int64, needs []Need) (bound int64) {
 	for i := range needs {
+		if s := needs[i].Suspects; s != nil {
+			bound = max(bound, s.Before(at))
+		}
 		for _, end := range [...]int64{needs[i].After, needs[i].UpTo} {
 			if end < at {
 				bound = max(bound, end)
@@ -212,7 +220,10 @@ func (h *History) abridgeAround(s *foundSwitch) {
 			need.After = s.to
 			break
 		}
-		if need.UpTo, need.Filter = s.at, rule.Filter; rule.Dependents == pb.Rule_UNDO && exceptions.Any() {
+		need = Need{After: s.to, UpTo: s.at, Filter: rule.Filter}
+		if narrowed := exceptions.Narrow(rule, s.to, s.at).Suspects; narrowed != nil {
+			need.Suspects = &pb.Suspects{Until: math.MaxInt64, Times: narrowed.Times}
+		} else if rule.Dependents == pb.Rule_UNDO {
 			discarded := func(w *chain.Write) bool {
 				return exceptions.Has(chain.Exception{Txn: w.Txn | chain.Returning, At: w.At})
 			}

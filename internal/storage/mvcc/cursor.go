@@ -40,6 +40,8 @@ type Walk struct {
 	// onlyChains ends the pass at once, unless those come from the index. pass, if set, is the one that the walk is a step of.
 	onlyChains bool
 	pass       *SettlePass
+	// listed, if set, has all the keys that the pass is to look at, in order.
+	listed [][]byte
 	// inSteps says that the walk is one step of a long pass, which goes on where it ends.
 	inSteps bool
 	// onlyLiveCount spares Budget and the reader's ration the keys that Live leaves out, and the values of the others.
@@ -142,6 +144,8 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		c.finder = deadFinder{reverse: w.Reverse, least: r.deadIndex.least}
 	}
 	switch {
+	case w.listed != nil:
+		c.changed, c.point = newChangedKeys(c.yield).only(w.listed), true
 	case c.beginChains():
 	case w.onlyChains:
 		c.resume = []byte{}
@@ -165,6 +169,16 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	c.fail(it.Close())
 	r.ration -= c.work - c.spared
 	return c.resume, c.err
+}
+
+// EachOf visits those of some keys, which are in order, that have a logical version in (after, upTo]. It suits keys that lie far apart.
+func (r *Reader) EachOf(some [][]byte, after, upTo int64, visit func(*Cursor)) error {
+	w := Walk{Spans: []*pb.Span{{Start: some[0], End: keys.Next(some[len(some)-1])}}, After: after, UpTo: upTo, Budget: math.MaxInt, Awaited: true, listed: some}
+	late := r.late
+	r.late = nil // it would end early
+	_, err := r.Each(w, func(c *Cursor) bool { visit(c); return true })
+	r.late = late
+	return err
 }
 
 // Newest returns the present key's version as of Walk.UpTo.

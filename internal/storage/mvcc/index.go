@@ -23,7 +23,7 @@ const IndexRecord = "i"
 
 // Index is the part of a replica's index that is in memory. It is for one goroutine, but a copy may be read by another.
 type Index struct {
-	// NotesAdds has new chunks note their adds, as only format 4 may.
+	// NotesAdds has new chunks note their adds and their premises, as only format 4 may.
 	NotesAdds bool
 
 	rangeID uint64
@@ -175,7 +175,7 @@ func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
 			v = c.AsOf(below - 1)
 		}
 		for ; v.At > after; v = c.Before(v) {
-			if p.run = p.run.with(c.Key(), v.At, c.Load(v)); c.work >= budget || len(p.run) >= chunksPerRun*chunkBytes {
+			if p.run = p.run.with(c.Key(), v.At, c.loadIndexed(v)); c.work >= budget || len(p.run) >= chunksPerRun*chunkBytes {
 				p.below = v.At
 				return false
 			}
@@ -186,6 +186,14 @@ func (r *Reader) Rebuild(p *Rebuild, budget, chunkBytes int) (*Edits, error) {
 		err, p.run = r.view.Index.putChunks(&edits.batch, p.run.collect(), chunkBytes), nil
 	}
 	return edits, err
+}
+
+// loadIndexed is Load, but always includes Premises.
+func (c *Cursor) loadIndexed(v Version) *Stored {
+	if v.marker == 0 {
+		return c.LoadSettled(v)
+	}
+	return c.Load(v)
 }
 
 // Finish closes the gap if a pass has ended, and reports whether it has. It follows each step, and b has that step's edits.

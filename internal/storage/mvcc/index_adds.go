@@ -80,6 +80,8 @@ func (n addsNote) names(hash uint64) bool {
 type obstacles struct {
 	after   int64
 	filters []*pb.Filter
+	// guarded says that premises are obstacles too.
+	guarded bool
 	chunks  []obstacle
 }
 
@@ -97,8 +99,9 @@ type interval struct{ earliest, latest int64 }
 // obstaclesFor returns those after a timestamp, for at least the filters of some needs.
 func (r *Reader) obstaclesFor(after int64, needs []Need) (*obstacles, error) {
 	o, known := cmp.Or(r.obstacles, &obstacles{after: math.MaxInt64}), true
-	filters := o.filters
+	filters, guarded := o.filters, o.guarded
 	for _, n := range needs {
+		known, guarded = known && (guarded || !n.Guarded), guarded || n.Guarded
 		if n.Filter != nil && !slices.ContainsFunc(filters, n.Filter.SameWriters) {
 			filters, known = append(slices.Clip(filters), n.Filter), false
 		}
@@ -106,10 +109,11 @@ func (r *Reader) obstaclesFor(after int64, needs []Need) (*obstacles, error) {
 	if known && o.after <= after {
 		return o, nil
 	}
-	o, c := &obstacles{after: min(after, o.after), filters: filters}, chunks{reader: r}
+	o, c := &obstacles{after: min(after, o.after), filters: filters, guarded: guarded}, chunks{reader: r}
 	adjacent := false
 	err := c.each(everything[0], o.after, math.MaxInt64, func(s *summary) bool {
 		next := obstacle{interval: interval{s.earliest, s.latest}, chosen: slices.ContainsFunc(filters, s.hasWriter)}
+		next.chosen = next.chosen || guarded && slices.ContainsFunc(s.runs, func(run Run) bool { return run.premises != noPremises })
 		switch last := len(o.chunks) - 1; {
 		case next.chosen && adjacent:
 			o.chunks[last].interval = interval{min(o.chunks[last].earliest, s.earliest), s.latest}

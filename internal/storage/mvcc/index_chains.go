@@ -64,8 +64,8 @@ const (
 	olderSteps = 24
 	// After oldRun keys in a row that were not new, none is looked for until oldGuesses in a row have had no value beneath.
 	oldRun, oldGuesses = 2, 30
-	// sparseRatio is about how many changes can be read from the index for the cost of one key's versions.
-	sparseRatio = 256
+	// Past sparseRatio changes for each one selected, loading them costs more than it saves: an overwritten key is read either way.
+	sparseRatio = 32
 	// For memory's sake a walk loads at most denseRatio changes for each that it selects, and spareChanges more.
 	denseRatio, spareChanges = 4, 128 << 10
 )

@@ -45,6 +45,15 @@ func newChangedKeys(yield func()) *changedKeys {
 	return k
 }
 
+// only has it give some keys, which are in order, and no others.
+func (k *changedKeys) only(keys [][]byte) *changedKeys {
+	k.start(nil, nil)
+	for _, key := range keys {
+		k.ahead = append(k.ahead, changedKey{key: key})
+	}
+	return k
+}
+
 // release may be called on nil.
 func (k *changedKeys) release() {
 	const mostBytes, mostWrites = 8 << 20, 16 << 10
@@ -116,7 +125,7 @@ func (k *changedKeys) pass(b *selectedBody) (wanted bool) {
 			k.malformed = true
 		} else {
 			k.held = append(k.held, heldChange{b.at, int32(k.tree[0].body()), int32(b.writer), b.fact})
-			wanted = wanted || w.wanted && b.chunk.wanted.hasTime(b.at)
+			wanted = wanted || (w.wanted || b.chunk.wanted.suspects(b.at)) && b.chunk.wanted.hasTime(b.at)
 		}
 		if k.pop(); k.merged%changesPerYield == changesPerYield-1 {
 			k.yield()

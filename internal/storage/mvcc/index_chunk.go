@@ -22,7 +22,7 @@ import (
 // Numbers in the values are uvarints, and text follows its length:
 //
 //	summary = [0, 1 if it has only small adds, the hashes of its busy keys: see addsNote] earliest time, first key, last key, (writer, count, first time, last time)...
-//	writer  = tag, user, 1 if a rewind of format 2 made the version
+//	writer  = tag, user, 1 if a rewind of format 2 made the version, or else its premisesNote
 //	body    = (bytes shared with the key before, rest of the key, time, index of the writer)... in the order of keys
 //	facts   = (length, the facts of a change)... in the same order
 //
@@ -74,7 +74,7 @@ type changeList []byte
 
 func (l changeList) with(key []byte, at int64, v *Stored) changeList {
 	var usual [128]byte
-	writer := append(rows.AppendField(rows.AppendField(usual[:0], v.Tag), v.User), byte(min(v.RewoundTo, 1)))
+	writer := append(rows.AppendField(rows.AppendField(usual[:0], v.Tag), v.User), writerKind(v))
 	var facts [48]byte
 	return l.append(change{key, writer, appendFacts(facts[:0], key, at, v), at})
 }
@@ -107,6 +107,9 @@ func (l changeList) collect() []change {
 // putChunks stores changes, which it reorders, as chunks of about chunkBytes before they are encoded.
 func (x *Index) putChunks(batch *pebble.Batch, changes []change, chunkBytes int) (err error) {
 	slices.SortStableFunc(changes, compareTimes)
+	if !x.NotesAdds {
+		forgetPremises(changes)
+	}
 	for len(changes) > 0 && err == nil {
 		n := 0
 		// The last chunk takes a short remainder with it.
@@ -189,10 +192,12 @@ type Run struct {
 	Rewound     bool
 	Count       uint64
 	First, Last int64
+	premises    premisesNote
 }
 
 func readWriter(f *rows.Fields) Run {
-	return Run{Tag: f.Bytes(), User: f.Bytes(), Rewound: f.Uvarint() != 0}
+	tag, user, kind := f.Bytes(), f.Bytes(), f.Uvarint()
+	return Run{Tag: tag, User: user, Rewound: kind == byRewind, premises: premisesNote(kind)}
 }
 
 // summary is a decoded one. It is valid only until the next is read.

@@ -20,7 +20,7 @@ func (b *selectedBody) advance() (shared int, ok bool) {
 	for shared = math.MaxInt; b.next(); {
 		shared = min(shared, b.shared)
 		// A writer that the summary lacks is not trusted to be one that can be left out.
-		if (b.writer >= uint64(len(b.writers)) || b.writers[b.writer]) && b.hasTime(b.at) && (b.Partition == nil || b.Partition.Has(b.key, b.at)) {
+		if (b.writer >= uint64(len(b.writers)) || b.writers[b.writer] || b.suspects(b.at)) && b.hasTime(b.at) && (b.Partition == nil || b.Partition.Has(b.key, b.at)) {
 			return shared, true
 		}
 	}

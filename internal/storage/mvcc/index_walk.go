@@ -21,6 +21,10 @@ type Selection struct {
 	Writes bool
 	// Filter, unless it is nil, leaves only the versions that it matches.
 	Filter *pb.Filter
+	// Suspects, unless it is nil, adds to those the versions that it has. Conditional adds those that may have premises
+	// about other keys, and then a nil Filter matches only the versions of rewinds.
+	Suspects    *pb.Suspects
+	Conditional bool
 	// Times, unless it is nil, leaves only those that have one of these timestamps. It is sorted.
 	Times []int64
 	// Partition, unless it is nil, leaves only the versions that it has.
@@ -41,20 +45,41 @@ func SwitchedBy(rule *pb.Rule, to, upTo int64) Selection {
 	s := Selection{After: to, UpTo: upTo, Writes: !rule.GetFilter().Empty()}
 	if undone := rule.GetUndoes(); undone != 0 {
 		s.After, s.UpTo, s.Undone = undone-1, undone, true
-	} else if s.Writes && rule.Dependents != pb.Rule_UNDO {
-		s.Filter = rule.Filter
+	} else if s.Writes && (rule.Dependents != pb.Rule_UNDO || rule.Suspects != nil) {
+		s.Filter, s.Suspects = rule.Filter, rule.Suspects
 	}
 	return s
 }
 
 func (s *Selection) equal(t *Selection) bool {
-	return s.After == t.After && s.UpTo == t.UpTo && s.Filter == t.Filter && s.Times == nil && t.Times == nil
+	return s.After == t.After && s.UpTo == t.UpTo && s.Filter == t.Filter && s.Suspects == t.Suspects && s.Conditional == t.Conditional && s.Times == nil && t.Times == nil
 }
 
-// matches reports whether a run may have a version that is selected.
+// matches reports whether a run may have a version that is selected for its writer.
 func (s *Selection) matches(run *Run) bool {
-	return s.After < run.Last && run.First <= s.UpTo && (s.Filter == nil || s.Filter.Matches(string(run.Tag), string(run.User), run.First))
+	switch {
+	case s.After >= run.Last || run.First > s.UpTo:
+		return false
+	case s.Conditional && !run.Rewound && run.premises == anyPremises:
+		return true
+	case s.Filter == nil:
+		return !s.Conditional || run.Rewound
+	}
+	return s.Filter.Matches(string(run.Tag), string(run.User), run.First)
 }
+
+// among returns about how many of a run's versions are selected. It is 0 only if none is.
+func (s *Selection) among(run *Run) int {
+	if s.matches(run) {
+		return int(run.Count)
+	} else if s.Suspects == nil || s.After >= run.Last || run.First > s.UpTo {
+		return 0
+	}
+	return s.Suspects.Among(int(run.Count), run.First, run.Last)
+}
+
+// suspects reports whether a version is selected for its timestamp, whoever wrote it.
+func (s *Selection) suspects(at int64) bool { return s.Suspects != nil && s.Suspects.Has(at) }
 
 func (s *Selection) hasTime(at int64) bool {
 	if s.Times == nil {
@@ -89,7 +114,8 @@ func (v *View) listable(s Selection, spans []*pb.Span) (Selection, bool) {
 		if i < 0 {
 			return s, false
 		}
-		s = SwitchedBy(v.Markers[i].Rule, v.Markers[i].To, s.After)
+		m := v.Markers[i]
+		s = SwitchedBy(v.exceptions(m).Narrow(m.Rule, m.To, m.At), m.To, s.After)
 	}
 	return s, true
 }
@@ -128,9 +154,7 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 		r.ration, l.passed = r.ration-1, l.passed+sum.count
 		selected := 0
 		for i := range sum.runs {
-			if s.matches(&sum.runs[i]) {
-				selected += int(sum.runs[i].Count)
-			}
+			selected += s.among(&sum.runs[i])
 		}
 		if s.Times != nil {
 			selected = min(selected, len(s.during(sum.earliest, sum.latest).Times))
@@ -139,7 +163,7 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 			return true
 		}
 		chunk := listedChunk{summaryKey: bytes.Clone(sum.key), earliest: sum.earliest, latest: sum.latest}
-		for i := 0; i < len(sum.runs) && s.Filter != nil; i++ {
+		for i := 0; i < len(sum.runs) && (s.Filter != nil || s.Conditional); i++ {
 			chunk.writers = append(chunk.writers, s.matches(&sum.runs[i]))
 		}
 		l.chunks, l.selected, l.size = append(l.chunks, chunk), l.selected+selected, l.size+sum.count
@@ -153,7 +177,7 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 	for change := range r.view.Index.tail.all() {
 		if buffered++; s.hasTime(change.at) && keys.Contains(hull, change.key) {
 			run := readWriter(&rows.Fields{Rest: change.writer})
-			if run.First, run.Last = change.at, change.at; s.matches(&run) {
+			if run.First, run.Last = change.at, change.at; s.matches(&run) || s.suspects(change.at) {
 				l.recent = append(l.recent, change)
 			}
 		}

@@ -55,8 +55,8 @@ func (r *Reader) listWrites(spans []*pb.Span, after, upTo int64, wanted Selectio
 	add := func(s *summary) *writesChunk {
 		selected, chunk := 0, writesChunk{earliest: s.earliest, latest: s.latest, wanted: wanted.during(s.earliest, s.latest)}
 		for i := range s.runs {
-			if run := &s.runs[i]; !run.Rewound && wanted.matches(run) {
-				selected += int(run.Count)
+			if run := &s.runs[i]; !run.Rewound {
+				selected += wanted.among(run)
 			}
 		}
 		if wanted.Times != nil && len(chunk.wanted.Times) == 0 {
@@ -167,7 +167,7 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 		b := c.withFacts(chunk)
 		for b.keyless = together && chunk.inside; c.err == nil && all && b.next(); {
 			by := chunk.writer(b.writer)
-			if by != nil && (!sieve.passes(b.at) || !by.wanted || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
+			if by != nil && (!sieve.passes(b.at) || !by.wanted && !w.suspects(b.at) || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
 				continue
 			}
 			n := len(found.Writes)
@@ -211,7 +211,8 @@ func (v *View) writesOf(s Selection) (_ Selection, known bool) {
 			case 0:
 				return Selection{After: s.UpTo, UpTo: s.UpTo, Writes: true}, true
 			case 1:
-				s = SwitchedBy(here[0].marker.Rule, here[0].marker.To, s.After)
+				m := here[0].marker
+				s = SwitchedBy(here[0].exceptions.Narrow(m.Rule, m.To, m.At), m.To, s.After)
 				continue
 			}
 		}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// aheadKeys is how many keys are read ahead at a time, and aheadWidth by how many goroutines.
-	aheadKeys, aheadWidth = 128, 32
+	aheadKeys, aheadWidth = 32, 32
 	// aheadVersions is how many versions of each key are.
 	aheadVersions = 8
 	// probeKeys is how many keys a walk that is not reading ahead passes between looks at its waits.

@@ -131,11 +131,16 @@ func (h *History) trimmed(after int64) *chain.Chain {
 // its switches no effect: it serves only if it has none, or if it does not matter which writes are on.
 // It goes no further back than the version in force at the key's threshold.
 func (h *History) Since(after, upTo int64, f *pb.Filter) *chain.Chain {
+	return h.SinceOrSuspect(after, upTo, f, nil)
+}
+
+// SinceOrSuspect is Since, and also has the writes that are suspects, unless those are nil.
+func (h *History) SinceOrSuspect(after, upTo int64, f *pb.Filter, suspects *pb.Suspects) *chain.Chain {
 	c, threshold := &chain.Chain{Key: h.Key()}, h.threshold()
-	for v := range h.Sparse(after, upTo, Need{After: after, UpTo: upTo, Filter: f}) {
+	for v := range h.Sparse(after, upTo, Need{After: after, UpTo: upTo, Filter: f, Suspects: suspects}) {
 		if s := h.Load(v); s.RewoundTo != 0 {
 			c.Switches = append(c.Switches, chain.Switch{At: v.At, To: s.RewoundTo})
-		} else if f.Matches(s.Tag, s.User, v.At) {
+		} else if f.Matches(s.Tag, s.User, v.At) || suspects != nil && suspects.Has(v.At) {
 			if c.Writes = appendLastFirst(c.Writes, h.writeOf(v.At, s), s); len(c.Writes) > h.longestChain && h.longestChain > 0 && h.err == nil {
 				h.tooLong()
 			}

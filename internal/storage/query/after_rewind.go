@@ -15,6 +15,8 @@ type afterRewind struct {
 	*pb.AfterRewind
 	at         int64
 	exceptions keys.TransactionSet
+	// narrowed is the rule, with the suspects that those are.
+	narrowed *pb.Rule
 	// one and held keep their memory from key to key. held has a copy of a value, and given does not.
 	one         chain.Chain
 	held, given mvcc.Stored
@@ -29,6 +31,7 @@ func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {
 		return nil, nil
 	}
 	r := &afterRewind{AfterRewind: a, at: p.request.At, exceptions: exceptionsOf(a)}
+	r.narrowed = chain.NarrowTo(r.exceptions, a.Rule, a.To, r.at)
 	if err := p.reader.ReadableIn(previewed, keys.OldestOfFix(a.Fix, a.To)); err != nil {
 		return nil, err
 	}
@@ -66,7 +69,7 @@ func (r *afterRewind) value(key []byte, c *mvcc.Cursor) (_ *mvcc.Stored, at int6
 	} else if before := c.Before(v); before.At <= r.To {
 		return r.rewound(c.Load(before))
 	}
-	writes := c.Abridged(r.To, r.at, mvcc.ConcernOf(r.To, r.Rule))
+	writes := c.Abridged(r.To, r.at, mvcc.ConcernOf(r.To, r.narrowed))
 	if writes.Assign(r.To, r.Rule); !r.decide(writes) {
 		return &r.held, v.At
 	}
@@ -102,7 +105,7 @@ func (r *afterRewind) since(from int64) (int64, []mvcc.Selection) {
 	case r == nil || from <= r.To:
 		return from, nil
 	case from == r.at && r.Rule.Selective():
-		return r.To, []mvcc.Selection{mvcc.SwitchedBy(r.Rule, r.To, r.at)}
+		return r.To, []mvcc.Selection{mvcc.SwitchedBy(r.narrowed, r.To, r.at)}
 	}
 	return r.To, nil
 }

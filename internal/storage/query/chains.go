@@ -174,6 +174,9 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	}
 	if c.doubts.meet(writes) {
 		return false
+	} else if q.Rule.GetSuspects() != nil && form == 0 && !writes.Concerns(q.Rule) {
+		cursor.Miss()
+		return true
 	}
 	// One key's writes may fill several pages. The first of those must have its census.
 	mostWrites, omitted := max(c.Bytes, c.LongChain+1), c.result.Census.Omitted
@@ -248,10 +251,10 @@ func (c *chainsPage) sent() int {
 func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.Chain) {
 	q, at := c.query, c.request.At
 	switch c.skipKnown(cursor.Key()); {
-	case q.Tally && q.Rule.GetDependents() == pb.Rule_UNDO:
+	case q.Tally && q.Rule.GetDependents() == pb.Rule_UNDO && q.Rule.Suspects == nil:
 		writes = cursor.Since(max(q.To, q.Since), at, nil)
 	case q.Tally:
-		writes = cursor.Since(max(q.To, q.Since), at, q.Rule.GetFilter())
+		writes = cursor.SinceOrSuspect(max(q.To, q.Since), at, q.Rule.GetFilter(), q.Rule.GetSuspects())
 	case len(c.known) > 0 && bytes.Equal(c.known[0], cursor.Key()):
 		form, writes = chain.Long|chain.Continued, cursor.Since(q.Since, at, nil)
 	case q.Abridged:

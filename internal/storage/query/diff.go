@@ -29,7 +29,7 @@ func (p *page) diff(q *pb.DiffQuery) error {
 	defer out.finish()
 	var value []byte
 	var never mvcc.Stored
-	err = p.eachAfter(rewind, mvcc.Walk{After: since, Only: only}, func(key []byte, c *mvcc.Cursor) bool {
+	compare := func(key []byte, c *mvcc.Cursor) bool {
 		held, at := rewind.value(key, c)
 		is := *held
 		value = append(value[:0], is.Value...)
@@ -59,6 +59,11 @@ func (p *page) diff(q *pb.DiffQuery) error {
 			out.add(change)
 		}
 		return true
-	})
-	return eval.finish(err)
+	}
+	if q.GetEstimate() && q.Summary && rewind == nil && eval == nil && p.request.Limit == 0 {
+		if done, err := out.estimate(from, false, func(c *mvcc.Cursor, _ bool) { compare(c.Key(), c) }); done || err != nil {
+			return err
+		}
+	}
+	return eval.finish(p.eachAfter(rewind, mvcc.Walk{After: since, Only: only}, compare))
 }

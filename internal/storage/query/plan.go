@@ -16,6 +16,8 @@ type planner struct {
 	query   *pb.PlanQuery
 	to      int64
 	onlyTag string
+	// uncounted says that the present key's writes are not wanted in the summary.
+	uncounted bool
 }
 
 func (p *page) plan(q *pb.PlanQuery) error {
@@ -38,6 +40,11 @@ func (p *page) plan(q *pb.PlanQuery) error {
 	}
 	pl := planner{page: p, out: p.newChanges(q.GetSummary()), query: q, to: max(q.GetTo(), 0), onlyTag: q.GetOnlyTag()}
 	defer pl.out.finish()
+	if q.GetEstimate() && q.Summary && pl.onlyTag == "" && !q.Committed && !q.Rule.GetListed() && p.request.Limit == 0 {
+		if done, err := pl.out.estimate(pl.to, true, pl.sample); done || err != nil {
+			return err
+		}
+	}
 	return p.eachWritten(pl.to, func(c *mvcc.Cursor) bool {
 		newest := c.Newest()
 		if q.GetCommitted() { // only the rewind's own versions say which keys it listed
@@ -59,6 +66,12 @@ func (p *page) plan(q *pb.PlanQuery) error {
 	})
 }
 
+// sample is restore for an estimate, which counts the writes of a key only if the index cannot.
+func (pl *planner) sample(c *mvcc.Cursor, apart bool) {
+	pl.uncounted = !apart
+	pl.restore(c, c.Newest())
+}
+
 // discards reports whether the rewind would discard v, were it the key's newest version.
 func (pl *planner) discards(c *mvcc.Cursor, v mvcc.Version) bool {
 	return v.At > pl.to && (pl.onlyTag == "" || c.Load(v).Tag == pl.onlyTag)
@@ -77,7 +90,7 @@ func (pl *planner) restore(c *mvcc.Cursor, v mvcc.Version) bool {
 	}
 	summary := pl.query.GetSummary()
 	listing := pl.query.GetDiscarded() && !summary
-	if !summary && !listing && pl.onlyTag == "" {
+	if (!summary || pl.uncounted) && !listing && pl.onlyTag == "" {
 		v = c.AsOf(pl.to)
 	}
 	listed := 0

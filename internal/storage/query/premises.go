@@ -3,6 +3,7 @@ package query
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -22,6 +23,8 @@ type premisesPage struct {
 	rule  *pb.Rule
 	// preview is set unless the rewind has committed, or the page has none of its keys.
 	preview *afterRewind
+	// need has the writes that it must see besides those that the rewind concerns.
+	need mvcc.Need
 	// Of the present key: its chain, the value before each write and after the last, and the index of the first write that is switched.
 	writes []chain.Write
 	values []chain.Value
@@ -36,9 +39,15 @@ func (p *page) premises(q *pb.PlanQuery) (err error) {
 	if r.preview, err = p.afterRewind(q.AfterRewind); err != nil {
 		return err
 	} else if len(q.Premises.Check) == 0 {
-		return p.eachWritten(q.To, r.list)
+		r.need = mvcc.Need{Guarded: true, Puts: true}
+		return p.eachWritten(q.To, r.list, r.switched(true)...)
 	}
 	check := q.Premises.Check
+	r.need.Suspects = &pb.Suspects{Until: math.MaxInt64}
+	for _, premise := range check {
+		r.need.Suspects.Times = append(r.need.Suspects.Times, premise.At)
+	}
+	slices.Sort(r.need.Suspects.Times)
 	wide := slices.DeleteFunc(slices.Clone(check), func(p *pb.Premise) bool { return keys.IsPoint(keys.OfPremise(p.Condition)) })
 	return p.eachWritten(q.To, func(c *mvcc.Cursor) bool {
 		if p.full() {
@@ -55,13 +64,35 @@ func (p *page) premises(q *pb.PlanQuery) (err error) {
 		// One key is enough to fail a span.
 		wide = slices.DeleteFunc(wide, func(p *pb.Premise) bool { return keys.Contains(keys.OfPremise(p.Condition), c.Key()) && r.judge(c, p) })
 		return true
-	})
+	}, r.switched(false)...)
+}
+
+// switched returns what tells the keys in which the rewind switches a write from the others, and perhaps those with premises about other keys.
+func (r *premisesPage) switched(conditional bool) (only []mvcc.Selection) {
+	s := mvcc.Selection{After: r.query.To, UpTo: r.request.At, Conditional: conditional}
+	if conditional && (r.query.Committed || r.rule.GetUndoes() != 0) { // a rewind's version marks each
+		only = append(only, s)
+	}
+	rule := r.rule
+	if r.preview != nil {
+		rule = r.preview.narrowed
+	}
+	// Outside a preview's spans nothing is switched, whatever its dependents.
+	if !rule.GetFilter().Empty() && (rule.Dependents != pb.Rule_UNDO || rule.Suspects != nil || !r.query.Committed && r.preview == nil) {
+		s.Writes, s.Filter, s.Suspects = true, rule.Filter, rule.Suspects
+		only = append(only, s)
+	}
+	return only
 }
 
 // replay reads the present key's chain, as the rewind leaves it.
 func (r *premisesPage) replay(c *mvcc.Cursor) {
 	q := r.query
-	writes := c.Chain(q.To, r.request.At)
+	needs := []mvcc.Need{r.need}
+	if !q.Committed && r.preview != nil {
+		needs = append(needs, mvcc.ConcernOf(r.preview.To, r.preview.narrowed))
+	}
+	writes := c.Abridged(q.To, r.request.At, needs...)
 	if q.Committed {
 		writes.Reopen(r.request.At)
 	} else if r.preview != nil && keys.Has(r.preview.Spans, c.Key()) {
@@ -91,7 +122,7 @@ func (r *premisesPage) list(c *mvcc.Cursor) bool {
 	}
 	var all []kept
 	var rewound bool
-	for v := c.Newest(); v.At > r.query.To; v = c.Before(v) {
+	for v := range c.Sparse(r.query.To, r.request.At, r.need) {
 		if c.Load(v).RewoundTo != 0 {
 			rewound = rewound || r.query.Premises.Overwrites && (!r.query.Committed || v.At < r.request.At)
 		} else if s := c.LoadSettled(v); len(s.Premises) > 0 {

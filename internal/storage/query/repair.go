@@ -24,6 +24,9 @@ func (p *page) repair(q *pb.PlanQuery) error {
 	r := &repair{page: p, out: p.newChanges(q.Summary), query: q, exceptions: chain.ExceptionsOf(q.Exceptions), need: mvcc.ConcernOf(q.To, q.Rule)}
 	defer r.out.finish()
 	only := []mvcc.Selection{mvcc.SwitchedBy(q.Rule, q.To, p.request.At)}
+	if at := p.request.At; q.Committed && q.Rule.Dependents == pb.Rule_UNDO { // it leaves no conflict, so only its own versions matter
+		only[0], r.need = mvcc.Selection{After: at - 1, UpTo: at, Undone: true}, mvcc.Need{}
+	}
 	if len(q.Times) > 0 {
 		only = append(only, mvcc.WrittenAt(q.Times))
 	}

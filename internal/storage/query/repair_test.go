@@ -30,7 +30,7 @@ func TestRepairsEqualTheEagerModel(t *testing.T) {
 	}
 	for _, name := range []string{
 		"kept", "discarded", "cut", "negative", "adds only", eager.ErrOutside.Error(), eager.ErrNothing.Error(), "a stale plan", "a split under a plan",
-		"a long chain's value", "a chain over several pages", "an undo from below the threshold", "an exception among folded adds", "a range cut into parts",
+		"a long chain's value", "a chain over several pages", "an undo from below the threshold", "an exception among folded adds", "a range cut into parts", "a suspect",
 		"a version with several links",
 	} {
 		if seen[name] == 0 {

@@ -296,6 +296,7 @@ func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 	l.read(n, n.replicas[i], n.replicas[i].markers, func(reader *mvcc.Reader) {
 		page, err = query.Run(reader, p, query.Limits{Bytes: pick(l.world, 3, 60, 1<<20), Work: l.budget(), LongChain: l.longChain, Audit: l.IntN(3) == 0})
 	})
+	l.seen["a suspect"] += len(p.GetChains().GetRule().GetSuspects().GetTimes())
 	if p.GetChains().GetOpenAdds() && len(page.GetChains()) > 0 {
 		l.seen["an exception among folded adds"]++
 	}

@@ -85,6 +85,8 @@ type tally struct {
 	Total      []view.Count
 	Tags       []tagTally
 	HiddenTags int
+	// Estimated is a sentence, or empty.
+	Estimated string
 }
 
 type tagTally struct {
@@ -98,7 +100,9 @@ func (v *visit) tally(s client.Summary, style view.Style) tally {
 	for _, tag := range view.Heaviest(s.Tags, shownTags) {
 		t.Tags = append(t.Tags, tagTally{tag.Tag, style.Counts(tag.Counts), v.moment(tag.LastWrite)})
 	}
-	t.HiddenTags = len(s.Tags) - len(t.Tags)
+	if t.HiddenTags = len(s.Tags) - len(t.Tags); s.Estimated {
+		t.Estimated = view.Estimated
+	}
 	return t
 }
 
@@ -145,7 +149,7 @@ func (v *visit) diff() error {
 	}
 	// The totals read every change, so they come last. The style sheet shows them first.
 	return v.section("totals", "Counting", func() (any, error) {
-		summary, err := v.db.SummarizeDiff(v.ctx, spans, client.DiffOptions{From: from, To: until, AfterRewind: after, Where: v.expression("where")})
+		summary, err := v.db.SummarizeDiff(v.ctx, spans, client.DiffOptions{From: from, To: until, AfterRewind: after, Where: v.expression("where"), MayEstimate: true})
 		return map[string]any{"Tally": v.tally(summary, view.Style{}), "Unjudged": unjudgedNotice(summary.Unjudged, "row")}, err
 	})
 }

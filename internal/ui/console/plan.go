@@ -55,6 +55,7 @@ func (v *visit) preview() error {
 		return err
 	}
 	return v.section("preview", "Counting what would change", func() (any, error) {
+		plan.MayEstimate = true
 		p, err := v.db.Preview(v.ctx, plan)
 		if err != nil {
 			return nil, err

@@ -46,6 +46,9 @@ func Setback(s client.Setback) string {
 	return fmt.Sprintf("attempt %d, while %s: %s", s.Attempt, s.Phase, text.Message(s.Why))
 }
 
+// Estimated is said of a summary that is.
+const Estimated = "The counts of keys are an ESTIMATE: only a sample of the keys that were written has been compared. Counts of writes are exact."
+
 // Effect says in a few words what a rewind does.
 func Effect(c client.Counts) string {
 	return fmt.Sprintf("%s (%s restored, %s deleted, %s revived)",

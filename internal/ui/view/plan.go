@@ -335,6 +335,8 @@ func FreezeState(f client.Freeze) string {
 // no key changes with it: whether it is in force decides what a later repair revives.
 func Extent(p *client.Preview) string {
 	switch n := p.Account.Undone + p.Account.Cut + p.Account.Discarded; {
+	case p.Total.Keys() > 0 && p.Estimated:
+		return "about " + text.Count(p.Total.Keys(), "key")
 	case p.Total.Keys() > 0:
 		return text.Count(p.Total.Keys(), "key")
 	case n > 0:
