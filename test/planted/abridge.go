@@ -16,7 +16,7 @@ func init() {
 		busy("a leap passes a chosen add", adds, "chosen: slices.ContainsFunc(filters, s.hasWriter)", "chosen: false"),
 		busy("a leap passes a put", adds, "onlyAdds && isSmallAdd(changes[end].facts)", "onlyAdds || isSmallAdd(changes[end].facts)"),
 		busy("a leap passes a gap in the index", adds, "min(x.resumed, at))", "0)"),
-		inRule("a plan stops growing outward too soon", "cluster/repair/suspects.go", "!p.suspects.Has(at) && !p.whole.has(n)", "at < 0"),
+		inRule("a plan stops growing outward too soon", "cluster/repair/suspects.go", "!o.suspects.Has(at) && !o.whole.has(n)", "at < 0"),
 		inRule("a transaction of several writes is taken to be whole", "storage/chain/rule.go", "w.Count == 1 && w.SpanSum == 0 && w.Kind < Add", "w.Kind < Add"),
 		busy("a page of a key goes on by position", "storage/query/chains.go", "mvcc.Need{After: int64(q.Skip)}", "mvcc.Need{}"),
 	)

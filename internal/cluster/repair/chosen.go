@@ -56,7 +56,7 @@ func (p *Plan) allPrints(ctx context.Context, part *part, spans []*pb.Span) (pri
 		return slices.Clone(part.prints), nil
 	}
 	var mu sync.Mutex
-	query := &pb.ChainsQuery{To: p.To, Rule: p.asked(), SliceAfter: part.source.since, SliceUpTo: part.source.At}
+	query := &pb.ChainsQuery{To: p.To, Rule: p.outward.narrow(p.Rule), SliceAfter: part.source.since, SliceUpTo: part.source.At}
 	err = p.env.readCensus(ctx, Reading{spans, part.source.At}, query, func(_ *pb.Span, page *pb.PageResult) error {
 		mu.Lock()
 		defer mu.Unlock()

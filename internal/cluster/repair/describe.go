@@ -44,7 +44,7 @@ func (p *Plan) atlases() (concerned, excepted *atlas[uint32]) {
 
 // ask returns a query of the rewind, given the exceptions that it needs, and any whose keys are all that it is about.
 func (p *Plan) ask(exceptions, only []uint32) *pb.PlanQuery {
-	q, txns := &pb.PlanQuery{To: p.To, Rule: p.asked()}, make([]chain.Exception, len(exceptions))
+	q, txns := &pb.PlanQuery{To: p.To, Rule: p.outward.narrow(p.Rule)}, make([]chain.Exception, len(exceptions))
 	for i, n := range exceptions {
 		txns[i] = p.nodes.at(n).exception()
 	}

@@ -75,7 +75,7 @@ func (p *Plan) unfold(ctx context.Context) error {
 	return p.parallel(ctx, len(spoiled), p.env.readers(), func(ctx context.Context, i int) error {
 		key := spoiled[i].key
 		r := p.read[slices.IndexFunc(p.read, func(r Reading) bool { return keys.Has(r.Spans, key) })]
-		q := &pb.ChainsQuery{To: p.To, Rule: p.asked(), Since: p.firstRead}
+		q := &pb.ChainsQuery{To: p.To, Rule: p.outward.narrow(p.Rule), Since: p.firstRead}
 		return p.readFolded(ctx, Reading{[]*pb.Span{keys.Point(key)}, r.At}, q, func(page *chain.Page) error { return p.takeChains(new(part), q, page) })
 	})
 }
@@ -122,7 +122,7 @@ func (p *Plan) fetchAdds(ctx context.Context, spans []*pb.Span, nodes []uint32, 
 	if slices.Sort(times); len(times) == 0 {
 		return nil
 	}
-	q := &pb.ChainsQuery{To: p.To, Rule: p.asked(), OpenAdds: true, SliceAfter: times[0] - 1, SliceUpTo: times[len(times)-1], SliceTimes: chain.PackTimes(times)}
+	q := &pb.ChainsQuery{To: p.To, Rule: p.outward.narrow(p.Rule), OpenAdds: true, SliceAfter: times[0] - 1, SliceUpTo: times[len(times)-1], SliceTimes: chain.PackTimes(times)}
 	return p.readFolded(ctx, Reading{spans, p.firstRead}, q, func(page *chain.Page) error {
 		p.takeAdds(page, fresh)
 		return nil

@@ -151,10 +151,7 @@ type Plan struct {
 	env *Env
 	// abridged says that every node can abridge its chains.
 	abridged bool
-	// suspects is nil unless the plan has grown outward.
-	suspects *pb.Suspects
-	// whole has the nodes that are no suspects, and whose one write the plan has read.
-	whole bitset
+	outward  outward
 	// read tiles Spans with how far they have been read.
 	read []Reading
 	later
@@ -200,11 +197,12 @@ func NewPreview(env *Env, spec Spec) *Plan { return newPlan(env, spec, spec.Rule
 
 func newPlan(env *Env, spec Spec, summarizes bool) *Plan {
 	p := &Plan{Spec: spec, env: env, abridged: env.Policy != nil && env.Policy().Allows(pb.GateAbridged)}
-	p.begin(summarizes)
+	begin(p, summarizes)
 	return p
 }
 
-func (p *Plan) begin(summarizes bool) {
+// begin readies a plan that has only its spec.
+func begin(p *Plan, summarizes bool) {
 	p.read, p.holder = []Reading{{Spans: p.Spans}}, sched.NewMutex(p.env.Runtime)
 	p.census.init()
 	if p.init(p.Rule.ByKey()); summarizes {
@@ -228,16 +226,12 @@ func (p *Plan) At() (at int64) {
 
 // Advance reads what has been written up to a timestamp, which is at least At.
 func (p *Plan) Advance(ctx context.Context, at int64) error {
-	if p.firstRead == 0 {
+	if p.firstRead == 0 && !p.outward.tried {
 		defer p.env.reading.join(p)()
 		if p.abridged && p.discards() && p.Rule.Undoes == 0 {
-			return p.growOutward(ctx, at)
+			return growOutward(ctx, p, at)
 		}
 	}
-	return p.advance(ctx, at)
-}
-
-func (p *Plan) advance(ctx context.Context, at int64) error {
 	meterOf(ctx).begin(pb.Progress_READING, 0)
 	old, round := p.read, p.beginRound(at)
 	p.read, p.round, p.firstRead = []Reading{{p.Spans, at}}, round, cmp.Or(p.firstRead, at)

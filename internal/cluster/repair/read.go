@@ -18,7 +18,7 @@ func (p *Plan) readChains(ctx context.Context, r Reading, q *pb.ChainsQuery) err
 	if r.At <= q.Since {
 		return nil
 	}
-	q.Rule, q.To = p.asked(), p.To
+	q.Rule, q.To = p.outward.narrow(p.Rule), p.To
 	if p.round != nil {
 		q.CensusLimit = p.env.CensusWrites
 	}
@@ -36,7 +36,7 @@ func (p *Plan) searchChains(ctx context.Context, r Reading, q *pb.ChainsQuery, v
 	if r.At <= q.Since {
 		return nil
 	}
-	q.Rule, q.To = cmp.Or(q.Rule, p.asked()), cmp.Or(q.To, p.To)
+	q.Rule, q.To = cmp.Or(q.Rule, p.outward.narrow(p.Rule)), cmp.Or(q.To, p.To)
 	return p.eachPage(ctx, r, q, func(_ *pb.Span, page *pb.PageResult) error {
 		var chains chain.Page
 		if err := chains.Unpack(page.Chains, q.To); err != nil || len(chains.Chains) == 0 {
@@ -186,7 +186,7 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 			return ErrStale
 		}
 		l, passing := p.open(head), head.Form&chain.Passing != 0
-		if p.cuts || p.suspects != nil {
+		if p.cuts || p.outward.suspects != nil {
 			chain.Guess(page.Writes[next:head.End])
 		}
 		for ; next < head.End; next++ {
@@ -199,8 +199,7 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 					part.prints = append(part.prints, chain.Print(p.nodes.at(n).txn, w.Held))
 				}
 				if w.Whole {
-					p.whole = append(p.whole, make(bitset, len(p.firm)-len(p.whole))...)
-					p.whole.set(n, true)
+					p.outward.noteWhole(&p.graph, n)
 				}
 			}
 			p.follow(l, w, n, w.At > q.Since && (!passing || w.Kind == chain.Pass), w.At > p.To)

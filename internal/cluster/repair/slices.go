@@ -31,7 +31,7 @@ type task struct {
 // request says how to count a task. It may be called from several tasks at once, after prepare.
 func (p *Plan) request(t *task) *pb.CountSlice {
 	first, last := t.slices[0], t.slices[len(t.slices)-1]
-	req := &pb.CountSlice{To: p.To, Rule: p.asked(), At: first.round.at, After: first.after, UpTo: last.upTo, Writes: first.writes, OnlyWanted: t.onlyWanted}
+	req := &pb.CountSlice{To: p.To, Rule: p.outward.narrow(p.Rule), At: first.round.at, After: first.after, UpTo: last.upTo, Writes: first.writes, OnlyWanted: t.onlyWanted}
 	for _, s := range t.slices {
 		req.Given = append(req.Given, s.given...)
 	}

@@ -34,7 +34,7 @@ func (p *Plan) Solve(ctx context.Context) error {
 	holding, err := p.findExceptions()
 	if err != nil {
 		return err
-	} else if p.suspects != nil && len(p.unsuspected()) > 0 { // nothing that comes later should lead to an earlier one
+	} else if len(p.outward.unsuspected(&p.graph, p.exceptions)) > 0 { // nothing that comes later should lead to an earlier one
 		return ErrStale
 	}
 	if err := p.followExceptions(ctx); err != nil {
@@ -58,23 +58,18 @@ func (p *Plan) Solve(ctx context.Context) error {
 	return p.checkFormat1(ctx)
 }
 
-// findExceptions sets those, and counts them by the prefix through which each was first reached.
-func (p *Plan) findExceptions() (holding []uint64, err error) {
-	holding, p.exceptions = slices.Clone(p.holding), slices.Clone(p.firm)
-	err = p.markAdds(&holding)
-	p.exceptions.set(root, false)
-	return holding, err
-}
-
 // Account returns the account as of the last Solve. It is not changed afterwards, except by Locate.
 func (p *Plan) Account() *pb.Account { return p.account }
 
-// markAdds makes each add that cannot be replayed build on the writes beneath it, as a put does. It marks the
+// findExceptions sets those, and counts them by the prefix through which each was first reached.
+//
+// It makes each add that cannot be replayed build on the writes beneath it, as a put does. It marks the
 // first of each key, all keys at once, until none is left. An undo first does so for what it takes back, and then
 // for what returns.
 //
 // Marks depend on the exceptions, and later writes can make one needless. So they are found afresh each time.
-func (p *Plan) markAdds(holding *[]uint64) error {
+func (p *Plan) findExceptions() (holding []uint64, _ error) {
+	holding, p.exceptions = slices.Clone(p.holding), slices.Clone(p.firm)
 	fragile := slices.DeleteFunc(slices.Clone(p.kept), func(l *ledger) bool { return !l.fragile() })
 	extra, work := map[uint32][]edge{}, 0
 	for _, l := range fragile {
@@ -90,7 +85,7 @@ func (p *Plan) markAdds(holding *[]uint64) error {
 					continue
 				}
 				if again = true; work > maxMarkWork {
-					return pb.Errorf(pb.Code_LIMIT, "too many adds to %s would have no number beneath them: leave that key, or keep the dependents", p.env.nameOf(l.key))
+					return nil, pb.Errorf(pb.Code_LIMIT, "too many adds to %s would have no number beneath them: leave that key, or keep the dependents", p.env.nameOf(l.key))
 				}
 				l.marks = append(l.marks, chain.Mark(l.key, l.steps[stuck].at, role))
 				l.steps[stuck].eachEdge(l.steps[:stuck], func(from uint32, to step) {
@@ -105,14 +100,15 @@ func (p *Plan) markAdds(holding *[]uint64) error {
 			}
 			before := p.exceptions.count()
 			for _, e := range reached {
-				p.spread(p.exceptions, holding, extra, e)
+				p.spread(p.exceptions, &holding, extra, e)
 			}
 			if again && p.exceptions.count() == before {
-				return pb.Errorf(pb.Code_LIMIT, "an add would have no number beneath it, whatever is kept: use a rewind without a filter")
+				return nil, pb.Errorf(pb.Code_LIMIT, "an add would have no number beneath it, whatever is kept: use a rewind without a filter")
 			}
 		}
 	}
-	return nil
+	p.exceptions.set(root, false)
+	return holding, nil
 }
 
 // replayAll works out the value of every key that is kept.

@@ -21,40 +21,73 @@ import (
 // mostReadings is how many a plan makes before it reads every key instead.
 const mostReadings = 6
 
-// asked returns the rule as the ranges are asked about it.
-func (p *Plan) asked() *pb.Rule {
-	if p.suspects == nil {
-		return p.Rule
+// outward is what a plan knows of the transactions that it has not read.
+type outward struct {
+	// suspects is nil unless the plan has grown outward.
+	suspects *pb.Suspects
+	// whole has the nodes that are no suspects, and whose one write the plan has read.
+	whole bitset
+	// tried says that the first reading has begun.
+	tried bool
+}
+
+// narrow returns a rule as the ranges are asked about it.
+func (o *outward) narrow(r *pb.Rule) *pb.Rule {
+	if o.suspects == nil {
+		return r
 	}
-	return p.Rule.Suspecting(p.suspects)
+	return r.Suspecting(o.suspects)
+}
+
+// noteWhole takes a node of a graph.
+func (o *outward) noteWhole(g *graph, n uint32) {
+	o.whole = append(o.whole, make(bitset, len(g.firm)-len(o.whole))...)
+	o.whole.set(n, true)
+}
+
+// unsuspected returns the timestamps of those of a graph's exceptions whose other keys may not have been read.
+func (o *outward) unsuspected(g *graph, exceptions bitset) (times []int64) {
+	if o.suspects == nil {
+		return nil
+	}
+	for n := range exceptions.all() {
+		if at := g.nodes.at(n).at; !o.suspects.Has(at) && !o.whole.has(n) {
+			times = append(times, at)
+		}
+	}
+	return times
 }
 
 // growOutward makes the first reading of a rewind that discards dependents.
-func (p *Plan) growOutward(ctx context.Context, at int64) error {
-	sparse, err := p.isSparse(ctx, at)
+func growOutward(ctx context.Context, p *Plan, at int64) error {
+	sparse, err := isSparse(ctx, p, at)
 	if err != nil {
 		return err
 	}
 	var times []int64
 	for reading := 0; sparse && reading < mostReadings && len(times) <= p.env.Suspects; reading++ {
-		p.suspects = &pb.Suspects{Until: at, Times: times}
-		if err := p.advance(ctx, at); err != nil {
+		p.outward = outward{suspects: &pb.Suspects{Until: at, Times: times}, tried: true}
+		if err := p.Advance(ctx, at); err != nil {
 			return err
 		} else if _, err := p.findExceptions(); err != nil {
 			return err
 		}
-		found := p.unsuspected()
+		found := p.outward.unsuspected(&p.graph, p.exceptions)
 		if len(found) == 0 {
 			return nil
 		}
 		times = slices.Compact(slices.Sorted(slices.Values(append(found, times...))))
-		p.startOver()
+		summarizes := p.summary != nil
+		p.Close()
+		*p = Plan{Spec: p.Spec, Job: p.Job, env: p.env, abridged: p.abridged, staging: staging{Begin: p.Begin}}
+		begin(p, summarizes)
 	}
-	return p.advance(ctx, at)
+	p.outward = outward{tried: true}
+	return p.Advance(ctx, at)
 }
 
 // isSparse reports whether the chosen writes are a small share of all since To. Otherwise one reading of everything is quicker.
-func (p *Plan) isSparse(ctx context.Context, at int64) (bool, error) {
+func isSparse(ctx context.Context, p *Plan, at int64) (bool, error) {
 	var counts [2]atomic.Uint64
 	err := p.parallel(ctx, len(counts), len(counts), func(ctx context.Context, i int) error {
 		query := &pb.Page{Query: &pb.Page_Chosen{Chosen: &pb.ChosenQuery{From: p.To, Filter: []*pb.Filter{p.Rule.Filter, {}}[i]}}}
@@ -68,22 +101,4 @@ func (p *Plan) isSparse(ctx context.Context, at int64) (bool, error) {
 		}.all(ctx, p.Spans)
 	})
 	return counts[0].Load()*p.env.SparseRatio <= counts[1].Load(), err
-}
-
-// unsuspected returns the timestamps of the exceptions whose other keys may not have been read.
-func (p *Plan) unsuspected() (times []int64) {
-	for n := range p.exceptions.all() {
-		if at := p.nodes.at(n).at; !p.suspects.Has(at) && !p.whole.has(n) {
-			times = append(times, at)
-		}
-	}
-	return times
-}
-
-// startOver forgets the first reading.
-func (p *Plan) startOver() {
-	p.Close()
-	previews := p.summary != nil
-	*p = Plan{Spec: p.Spec, Job: p.Job, env: p.env, abridged: p.abridged, staging: staging{Begin: p.Begin}}
-	p.begin(previews)
 }
