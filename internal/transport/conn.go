@@ -242,6 +242,9 @@ func (c *conn) encode(buf []byte) []byte {
 			buf = appendMark(buf, c.mark)
 		default:
 			buf = appendMessage(appendHeader(buf, f.kind, f.size), f.body, f.size)
+			if response, ok := f.body.(*pb.Response); ok {
+				response.Recycle()
+			}
 		}
 		weight += f.weight()
 		*f = frame{}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -172,29 +173,23 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 }
 
 func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answered bool) {
-	// One allocation serves the usual single key.
-	out := &struct {
-		response pb.Response
-		oneof    pb.Response_Get
-		result   pb.GetResult
-		versions [1]*pb.Version
-	}{}
-	out.response.Result, out.oneof.Get, out.result.At = &out.oneof, &out.result, at
-	versions, missed, size := out.versions[:0], false, 0
+	response, first := pb.NewGetResponse(at)
+	result := response.GetGet()
+	versions, missed, size := result.Versions, false, 0
 	for _, key := range keys {
 		var v *pb.Version
 		if size <= smallAnswer { // each is a copy
-			v = r.cached(key)
+			v, first = r.cached(key, first), nil
 		}
 		if size += len(v.GetValue()); v == nil || v.At > at {
 			v, missed = nil, true
 		}
 		versions = append(versions, v)
 	}
-	out.result.Versions = versions
-	if !missed {
-		return q.reply(&out.response)
+	if result.Versions = versions; !missed {
+		return q.reply(response)
 	}
+	result.Versions = slices.Clip(versions) // the cache is given them later
 
 	env, epoch, ticket := r.env, uint64(0), r.env.Cache.Ticket()
 	if current {
@@ -222,16 +217,16 @@ func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answer
 				return nil, err
 			}
 		}
-		return &out.response, nil
+		return response, nil
 	})
 }
 
-// cached returns a key's newest version if the leader has it in memory.
-func (r *Replica) cached(key []byte) *pb.Version {
+// cached returns a key's newest version if the leader has it in memory. room is as for Cache.GetInto.
+func (r *Replica) cached(key []byte, room *pb.Version) *pb.Version {
 	if r.lead == nil {
 		return nil
 	}
-	v := r.env.Cache.Get(r.lead.cacheEpoch, key)
+	v := r.env.Cache.GetInto(room, r.lead.cacheEpoch, key)
 	if v != nil && !v.Exists && v.At <= r.thresholds().OfKey(key) {
 		return &pb.Version{}
 	}
