@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/store"
 )
@@ -29,6 +30,13 @@ func requestMemory(total int64) int64 { return total / 8 }
 
 // heapShare leaves the rest of a process's memory for the program itself, and for the heap's bursts past its limit.
 func heapShare(total int64) int64 { return total*85/100 - 48<<20 }
+
+// speedUpCode keeps all of the program in memory, in huge pages, if what heapShare leaves has ample room for it.
+func speedUpCode(total int64) {
+	if total >= 1<<30 {
+		kernel.UseHugePagesForCode()
+	}
+}
 
 // heapLimit returns the memory for Go's heap, and whether Pebble keeps its cache and memtables outside that.
 func heapLimit(total int64) (limit int64, apart bool) {

@@ -103,6 +103,7 @@ func Start(config Config) (_ *Server, err error) {
 	s.pool = transport.NewPool(peers)
 	heap, _ := heapLimit(config.Memory)
 	limitHeap(heap)
+	speedUpCode(config.Memory)
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	requests := transport.NewMemory(requestMemory(config.Memory))
 	s.node, err = node.Start(node.Config{

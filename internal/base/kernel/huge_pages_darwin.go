@@ -1,0 +1,4 @@
+package kernel
+
+// UseHugePagesForCode does nothing here.
+func UseHugePagesForCode() {}
