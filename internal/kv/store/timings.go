@@ -112,7 +112,7 @@ func (res *resources) finish(q *timedRequest, response *pb.Response) {
 	if res.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
 		res.timings.noteStages(q.Timeline, now)
 	}
-	spare := !pb.TrialFresh && q.EndsWithItsAnswer()
+	spare := q.EndsWithItsAnswer()
 	if q.done(response); spare {
 		*q = timedRequest{post: q.post}
 		spareRequests.Put(q)

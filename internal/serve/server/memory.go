@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
@@ -34,13 +33,7 @@ func heapShare(total int64) int64 { return total*85/100 - 48<<20 }
 
 // speedUpCode keeps all of the program in memory, in huge pages, if what heapShare leaves has ample room for it.
 func speedUpCode(total int64) {
-	if os.Getenv("EBB_TRIAL") == "heap" {
-		room := make([]byte, 512<<20)
-		_ = unix.Madvise(room, unix.MADV_HUGEPAGE)
-		_ = unix.Madvise(room, unix.MADV_POPULATE_WRITE)
-		runtime.GC()
-	}
-	if trial := os.Getenv("EBB_TRIAL"); trial == "code" || trial == "heap" {
+	if total >= 1<<30 {
 		kernel.UseHugePagesForCode()
 	}
 }
