@@ -92,8 +92,8 @@ type roundRead struct {
 	// least is the latest value that any client had been told of when it began.
 	least, value               uint8
 	waiting, answered, byRound bool
-	// contested says that a write to its key was in flight.
-	contested bool
+	// contested says that a write to its key was in flight as it was served. heard says that a round has left and ended since it arrived.
+	contested, heard bool
 }
 
 // RoundsState is the whole world.
@@ -142,13 +142,17 @@ func (m Rounds) hear(s *RoundsState, result uint8) {
 	if m.Revert != 0 && m.Mistake != GapsIgnored {
 		l.doubt, l.lastOffer = l.clock > l.lastOffer+longestGap || l.doubt && m.Mistake != RoundEndsDoubt, r.offer
 	}
-	if s.read.waiting && m.leased(l) && !l.doubt &&
-		(r.afterRead || m.Mistake == EarlierRound) &&
-		(r.epoch != smallEpoch || m.Mistake == SmallEpochCounts) &&
-		(!s.read.contested || m.Mistake == InFlightIgnored) &&
-		(l.clock < l.bound || m.Mistake == BoundUnchecked) {
-		s.read.waiting, s.read.answered, s.read.byRound = false, true, true
+	if s.read.waiting && (r.afterRead || m.Mistake == EarlierRound) && (r.epoch != smallEpoch || m.Mistake == SmallEpochCounts) {
+		s.read.heard = true
 	}
+}
+
+// confirms reports whether the leader may answer the read without an echo. It may ask at any time after the round.
+func (m Rounds) confirms(s *RoundsState) bool {
+	l := &s.leader
+	return s.read.heard && m.leased(l) && !l.doubt &&
+		(!s.read.contested || m.Mistake == InFlightIgnored) &&
+		(l.clock < l.bound || m.Mistake == BoundUnchecked)
 }
 
 // Next visits every successor of a state. A step is its own description.

@@ -28,6 +28,12 @@ func (m Rounds) lead(from *RoundsState, offer roundsStepper) {
 	offer("a read reaches the old leader", m.leased(l) && !from.read.waiting, func(s *RoundsState) {
 		s.read = roundRead{least: s.told, value: l.applied, waiting: true, contested: l.logged != l.applied}
 	})
+	offer("the read is served only now, as after a wait for a lock", m.leased(l) && from.read.waiting, func(s *RoundsState) {
+		s.read.value, s.read.contested = l.applied, l.logged != l.applied
+	})
+	offer("the leader answers by the round", m.confirms(from), func(s *RoundsState) {
+		s.read.waiting, s.read.answered, s.read.byRound = false, true, true
+	})
 }
 
 func (m Rounds) succeed(from *RoundsState, offer roundsStepper) {
