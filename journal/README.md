@@ -157,6 +157,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [failover-floor](failover-floor.md): What a promise's length protects, and one probe for each range.
 - [confirming-reads](confirming-reads.md): Confirming reads by echo, and what that costs.
 - [reads-by-round](reads-by-round.md): A round of the timekeepers stands for the echoes of a busy node.
+- [fresh-memory](fresh-memory.md): Gets that use their memory again, and code in huge pages, but not the heap.
 - [cluster-time](cluster-time.md): Cluster time, and what a lease's promise is worth. **Partly superseded:** its steering and its wait at a start by [wall-clocks](wall-clocks.md).
 - [wall-clocks](wall-clocks.md): Cluster time that a few wall clocks cannot move.
 - [order-of-writes](order-of-writes.md): Stamping a write above all that were acknowledged before it, and the case that cannot be closed. **Superseded** by [timekeepers](timekeepers.md).
