@@ -59,7 +59,8 @@ func (r *rig) overHTTP(mix pointMix) connector {
 		}
 		var stores httpStores
 		for range n {
-			stores = append(stores, httpStore{httpcaller.New(client.Options{Endpoints: r.endpoints, TLS: r.login.TLS, Token: r.login.Token}, mix.batches)})
+			caller := httpcaller.New(client.Options{Endpoints: r.endpoints, TLS: r.login.TLS, Token: r.login.Token}, mix.batches)
+			caller.FewestInBatch, stores = mix.fewestInBatch, append(stores, httpStore{caller})
 		}
 		closeAll := func() {
 			for _, s := range stores {

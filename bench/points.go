@@ -36,25 +36,27 @@ type pointMix struct {
 	ledger, byEtcd bool
 	// secure gives the cluster TLS and logins.
 	byHTTP, batches, secure bool
+	fewestInBatch           int
 	// large, if set, makes the values that are all that the mix reads.
 	large func() []byte
 }
 
 var pointMixes = map[string]pointMix{
-	"plain":            {Mix: traffic.Plain},
-	"etcd-plain":       {Mix: traffic.Plain, byEtcd: true},
-	"billing":          {Mix: traffic.Billing},
-	"http-billing":     {Mix: traffic.Billing, byHTTP: true},
-	"https-billing":    {Mix: traffic.Billing, byHTTP: true, secure: true},
-	"batch-billing":    {Mix: traffic.Billing, byHTTP: true, batches: true},
-	"http-100k-binary": {byHTTP: true, large: largeBinary},
-	"http-100k-json":   {byHTTP: true, large: largeDocument},
-	"gets":             {},
-	"lists":            {Mix: traffic.Mix{Lists: 1}},
-	"puts":             {Mix: traffic.Mix{Puts: 1}},
-	"transfers":        {Mix: traffic.Mix{Transfers: 1}},
-	"ledger":           {Mix: traffic.Billing, ledger: true},
-	"invoices":         {Mix: traffic.Mix{Creates: 1}, ledger: true},
+	"plain":              {Mix: traffic.Plain},
+	"etcd-plain":         {Mix: traffic.Plain, byEtcd: true},
+	"billing":            {Mix: traffic.Billing},
+	"http-billing":       {Mix: traffic.Billing, byHTTP: true},
+	"https-billing":      {Mix: traffic.Billing, byHTTP: true, secure: true},
+	"batch-billing":      {Mix: traffic.Billing, byHTTP: true, batches: true},
+	"typescript-billing": {Mix: traffic.Billing, byHTTP: true, batches: true, fewestInBatch: 5},
+	"http-100k-binary":   {byHTTP: true, large: largeBinary},
+	"http-100k-json":     {byHTTP: true, large: largeDocument},
+	"gets":               {},
+	"lists":              {Mix: traffic.Mix{Lists: 1}},
+	"puts":               {Mix: traffic.Mix{Puts: 1}},
+	"transfers":          {Mix: traffic.Mix{Transfers: 1}},
+	"ledger":             {Mix: traffic.Billing, ledger: true},
+	"invoices":           {Mix: traffic.Mix{Creates: 1}, ledger: true},
 }
 
 // The pausing load stops the first node's disk for diskPause in every second.

@@ -34,8 +34,12 @@ type opener func(t *testing.T, address string) caller
 const callTimeout = 20 * time.Second
 
 func (l language) open(t *testing.T, address string) caller {
+	return l.openWith(t, "EBB_URLS=http://"+address)
+}
+
+func (l language) openWith(t *testing.T, env ...string) caller {
 	cmd := command(t, l.dir, append(l.driver, "calls")...)
-	cmd.Env = append(cmd.Environ(), "EBB_URLS=http://"+address)
+	cmd.Env = append(cmd.Environ(), env...)
 	stdin, err := cmd.StdinPipe()
 	check(t, err)
 	stdout, err := cmd.StdoutPipe()

@@ -69,7 +69,7 @@ func (l language) run(t *testing.T) {
 	runFaults(t, l.open)
 	for name, test := range map[string]func(*testing.T){
 		"own tests": l.ownTests, "example": l.ledger, "incident": l.incident, "rolling restart": l.rollingRestart, "behind nginx": l.behindNginx,
-		"two clusters": l.twoClusters, "functions": l.functions,
+		"two clusters": l.twoClusters, "functions": l.functions, "leaders": l.findsLeaders, "leaders out of reach": l.leadersOutOfReach,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -9,7 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from ebb_client import Ebb, EbbError
 from ebb_client.schema import SpanChoice
 
-db = Ebb(os.environ["EBB_URLS"].split(","), timeout=20 if sys.argv[1] == "calls" else 30)
+db = Ebb(
+    os.environ["EBB_URLS"].split(","),
+    token=os.environ.get("EBB_TOKEN"),
+    ca_file=os.environ.get("EBB_CA"),
+    timeout=20 if sys.argv[1] == "calls" else 30,
+)
 
 
 def incident() -> None:

@@ -1,35 +1,75 @@
 import { EbbError, unanswered } from "./error.js";
-import type { Nodes, Request } from "./nodes.js";
+import type { Node, Nodes, Request } from "./nodes.js";
+import type { Leader } from "./routes.js";
 import type { Schemas } from "./types.js";
 
 type Answer = Schemas["BatchAnswer"];
 
+/** Fewer cost a node less as requests of their own, and show that this process has time to send those. */
+const FEWEST_CALLS = 5;
 const MOST_CALLS = 256;
 const MOST_BYTES = 256 << 10;
 /** Calls gather until the batch before has brought its first answer, or for this long at most. */
 const GATHER_MS = 2;
 
-interface Call {
+/** A get or a transaction. */
+export interface Batchable {
+  /** That of a BatchCall. */
   json: string;
+  /** The key whose leader serves it with no further hop. */
+  key?: Buffer;
+  /** The same as a request of its own, if it can be one. */
+  alone?: () => Request;
+}
+
+interface Call extends Batchable {
   timeoutMs: number;
   resolve(answer: Answer): void;
   reject(error: unknown): void;
 }
 
+/** Has a batcher for each leader, and one for the calls that any endpoint may take. */
+export class Batchers {
+  readonly #any: Batcher;
+  readonly #byLeader = new WeakMap<object, Batcher>();
+
+  constructor(private readonly nodes: Nodes) {
+    this.#any = new Batcher(nodes);
+  }
+
+  /** Makes one try of a call. */
+  async call(call: Batchable, timeoutMs: number): Promise<Answer> {
+    const leader = call.key && this.nodes.routes.leader(call.key);
+    if (!leader) return this.#any.call(call, timeoutMs);
+    const batcher = this.#byLeader.get(leader) ?? new Batcher(this.nodes, leader);
+    this.#byLeader.set(leader, batcher);
+    try {
+      const answer = await batcher.call(call, timeoutMs);
+      leader.note(true);
+      return answer;
+    } catch (error) {
+      leader.note(!(error instanceof EbbError && ["unavailable", "unknown_outcome"].includes(error.code)));
+      throw error;
+    }
+  }
+}
+
 /** Sends the calls that are made at about the same time in one request. Each still has an answer of its own, as soon as it ends. */
-export class Batcher {
+class Batcher {
   #waiting: Call[] = [];
   #bytes = 0;
   #unanswered = 0;
 
-  constructor(private readonly nodes: Nodes) {}
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly leader?: Leader<Node>,
+  ) {}
 
-  /** Makes one try of a call, which is the JSON of a BatchCall. */
-  call(json: string, timeoutMs: number): Promise<Answer> {
+  call({ json, alone }: Batchable, timeoutMs: number): Promise<Answer> {
     return new Promise((resolve, reject) => {
       if (this.#waiting.length === MOST_CALLS || this.#bytes + json.length > MOST_BYTES) this.#flush();
       this.#bytes += json.length;
-      if (this.#waiting.push({ json, timeoutMs, resolve, reject }) === 1) this.#flushSoon();
+      if (this.#waiting.push({ json, alone, timeoutMs, resolve, reject }) === 1) this.#flushSoon();
     });
   }
 
@@ -38,7 +78,11 @@ export class Batcher {
   }
 
   #flush(): void {
-    if (this.#waiting.length > 0) void this.#send(this.#waiting);
+    if (this.#waiting.length >= FEWEST_CALLS || this.#waiting.some((call) => !call.alone)) {
+      void this.#send(this.#waiting);
+    } else {
+      for (const call of this.#waiting) void this.#send([call]);
+    }
     [this.#waiting, this.#bytes] = [[], 0];
   }
 
@@ -51,15 +95,14 @@ export class Batcher {
     };
     const patience = setTimeout(answered, GATHER_MS);
     this.#unanswered++;
-    const body = `{"calls":[${calls.map((call) => call.json).join(",")}]}`;
     const timeoutMs = Math.max(...calls.map((call) => call.timeoutMs));
-    const request: Request = { method: "POST", path: "/v1/batch", body, timeoutMs };
     try {
       let left = calls.length;
-      for await (const answers of this.nodes.stream<Answer>(request, timeoutMs)) {
+      for await (const answers of this.#answers(calls, timeoutMs)) {
         answered();
         left -= answers.length;
         for (const answer of answers) {
+          if (answer.route) this.nodes.routes.learn(answer.route);
           if (answer.error) calls[answer.index]?.reject(new EbbError(answer.error));
           else calls[answer.index]?.resolve(answer);
         }
@@ -74,6 +117,18 @@ export class Batcher {
       }
     } finally {
       answered();
+    }
+  }
+
+  async *#answers(calls: Call[], timeoutMs: number): AsyncGenerator<Answer[]> {
+    const common = { timeoutMs, routed: true, leader: this.leader };
+    const alone = calls.length === 1 && calls[0]?.alone?.();
+    if (alone) {
+      const result = await this.nodes.ask<never>({ ...alone, ...common }, timeoutMs);
+      yield [alone.method === "GET" ? { index: 0, get: result } : { index: 0, txn: result }];
+    } else {
+      const body = `{"calls":[${calls.map((call) => call.json).join(",")}]}`;
+      yield* this.nodes.stream<Answer>({ method: "POST", path: "/v1/batch", body, ...common }, timeoutMs);
     }
   }
 }

@@ -1,12 +1,13 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { Batcher } from "./batch.js";
+import { type Batchable, Batchers } from "./batch.js";
 import { withQuery } from "./bytes.js";
 import { Draft } from "./draft.js";
 import { EbbError, unanswered } from "./error.js";
-import { fixedTime, newKey, usingKey } from "./keys.js";
+import { datedKey, fixedTime, newKey, usingKey } from "./keys.js";
 import { type Connection, Nodes, type Request } from "./nodes.js";
 import { parseExactly } from "./numbers.js";
 import { mayPass, resend } from "./resend.js";
+import { firstKey, keyIn } from "./routes.js";
 import { type TransactOptions, transact } from "./transact.js";
 import type { TransactionFunction } from "./transaction.js";
 import type {
@@ -64,16 +65,16 @@ interface Page<Item> {
 export class Ebb {
   readonly #nodes: Nodes;
   // Reads are quicker than writes, so their batches follow each other sooner.
-  readonly #gets: Batcher;
-  readonly #txns: Batcher;
+  readonly #gets: Batchers;
+  readonly #txns: Batchers;
   readonly #tag: string;
   readonly #timeoutMs: number;
   readonly #onErased: (spans: Schemas["Span"][]) => void;
 
   constructor(options: Options) {
     this.#nodes = new Nodes(options);
-    this.#gets = new Batcher(this.#nodes);
-    this.#txns = new Batcher(this.#nodes);
+    this.#gets = new Batchers(this.#nodes);
+    this.#txns = new Batchers(this.#nodes);
     this.#tag = options.tag ?? "";
     this.#timeoutMs = options.timeoutMs ?? 30_000;
     this.#onErased = options.onErased ?? warnOfErased;
@@ -86,8 +87,13 @@ export class Ebb {
 
   /** Reads a key. If it is absent, `exists` is false. Without a time, the read is linearizable. */
   async get(key: Bytes, asOf?: Time): Promise<Schemas["GetResult"]> {
-    const json = JSON.stringify({ get: { key, as_of: asOf } });
-    const answer = await resend(this.#timeoutMs, false, (left) => this.#gets.call(json, Math.min(left, TRY_MS)));
+    const call: Batchable = { json: JSON.stringify({ get: { key, as_of: asOf } }) };
+    if (asOf === undefined) call.key = keyIn(key);
+    // Only a batch has the node judge a key that is malformed.
+    if (asOf === undefined && typeof key === "string" && /^\P{Surrogate}{1,1000}$/u.test(key)) {
+      call.alone = () => ({ method: "GET", path: withQuery("/v1/get", { key }) });
+    }
+    const answer = await resend(this.#timeoutMs, false, (left) => this.#gets.call(call, Math.min(left, TRY_MS)));
     return answer.get as Schemas["GetResult"];
   }
 
@@ -98,10 +104,13 @@ export class Ebb {
 
   /** Runs a transaction. If a condition fails and there is no `else`, it throws the code "condition_failed". */
   txn(txn: Txn, options: WriteOptions = {}): Promise<TxnResult> {
-    const key = options.idempotencyKey ?? newKey();
+    const key = options.idempotencyKey ?? datedKey(this.#nodes.seen);
     return usingKey(key, key === options.idempotencyKey, async () => {
-      const json = strictJson({ txn: { ...txn, tag: txn.tag ?? this.#tag }, idempotency_key: key });
-      const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(json, Math.min(left, TRY_MS)));
+      const body = strictJson({ ...txn, tag: txn.tag ?? this.#tag });
+      const json = `{"txn":${body},"idempotency_key":${JSON.stringify(key)}}`;
+      const alone = (): Request => ({ method: "POST", path: "/v1/txn", body, idempotencyKey: key });
+      const call = { json, key: firstKey(txn), alone };
+      const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(call, Math.min(left, TRY_MS)));
       return answer.txn as TxnResult;
     });
   }

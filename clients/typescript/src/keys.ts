@@ -14,6 +14,11 @@ export function newKey(times: [string, string][] = []): string {
   return AUTOMATIC + randomUUID() + (times.length > 0 ? TIMES + new URLSearchParams(times) : "");
 }
 
+/** Makes up a transaction's key. A leader that has led since that time knows it for new, and need not look it up. */
+export function datedKey(seen: bigint): string {
+  return `${AUTOMATIC}at:${seen}:${randomUUID()}`;
+}
+
 /** Returns what a time stands for in every call with a key. It must be a timestamp, a date, or in the key. */
 export function fixedTime(key: string, time: string): string {
   const fixed = new URLSearchParams(key.split(TIMES)[1]).get(time) ?? time;

@@ -3,6 +3,7 @@ import http from "node:http";
 import https from "node:https";
 import { chooseCluster, type Probe } from "./cluster.js";
 import { EbbError, unanswered } from "./error.js";
+import { type Leader, Routes } from "./routes.js";
 import type { Schemas } from "./types.js";
 
 export interface Connection {
@@ -14,6 +15,8 @@ export interface Connection {
   ca?: string | Buffer;
   /** The id of the only cluster to use. Without it, endpoints in different clusters are an error. */
   cluster?: string;
+  /** Unless this is false, gets and transactions go straight to their keys' leaders where those can be reached. */
+  direct?: boolean;
 }
 
 export interface Request {
@@ -25,6 +28,10 @@ export interface Request {
   call?: string;
   /** The most that a node may spend on one try. Without this, it works for as long as the client waits. */
   timeoutMs?: number;
+  /** Asks who leads its keys. */
+  routed?: boolean;
+  /** The node to send it to, in place of the next endpoint. */
+  leader?: Leader<Node>;
   /** Replaces JSON.parse. */
   parse?: (line: string) => unknown;
 }
@@ -44,8 +51,10 @@ const LONGEST_PATH = 60 << 10;
 /** With these statuses, a server or a proxy refuses a request that it will not read. */
 const TOO_LARGE: unknown[] = [413, 414, 431];
 const ANY_TIMESTAMP = 1_700_000_000_000_000n;
+/** Every node's certificate has this name, though it may lack the address that the node advertises. */
+const NODE_NAME = "node.ebb.internal";
 
-interface Node {
+export interface Node {
   url: URL;
   agent: http.Agent;
   shunnedUntil: number;
@@ -54,6 +63,7 @@ interface Node {
 
 export class Nodes {
   readonly #nodes: Node[];
+  readonly routes: Routes<Node>;
   /** When each connection was last used. */
   readonly #used = new WeakMap<object, number>();
   #turn = Math.floor(Math.random() * 1000);
@@ -68,18 +78,40 @@ export class Nodes {
       const secure = endpoint.startsWith("https://");
       if (!secure && !endpoint.startsWith("http://")) throw new TypeError(`${endpoint} lacks https:// or http://`);
       if (!secure && connection.token) throw new TypeError("a token is sent only over https");
-      const agent = new (secure ? https : http).Agent({ keepAlive: true, ca: connection.ca });
-      agent.on("free", (socket) => this.#used.set(socket, performance.now()));
-      return { url: new URL(endpoint), agent, shunnedUntil: 0 };
+      return this.#node(new URL(endpoint));
     });
     if (this.#nodes.length === 0) throw new TypeError("there are no endpoints");
     if (connection.cluster === "") throw new TypeError("the cluster's id is empty");
     this.#cluster = connection.cluster ?? (this.#nodes.length === 1 ? "" : undefined);
+    this.routes = new Routes(
+      this.#nodes.map((node) => [node.url.host, node]),
+      {
+        open: (address) => this.#node(new URL(`${this.#nodes[0]?.url.protocol}//${address}`), NODE_NAME),
+        close: (node) => node.agent.destroy(),
+        reaches: async (node) => !this.#closed && !!this.#cluster && (await this.#probe(node)) === this.#cluster,
+      },
+    );
+  }
+
+  #node(url: URL, servername?: string): Node {
+    const options = { keepAlive: true, ca: this.connection.ca, ...(servername && { servername }) };
+    const agent = new (url.protocol === "https:" ? https : http).Agent(options);
+    agent.on("free", (socket) => this.#used.set(socket, performance.now()));
+    return { url, agent, shunnedUntil: 0 };
+  }
+
+  #all(): Node[] {
+    return [...this.#nodes, ...this.routes.nodes()];
+  }
+
+  /** A time that has passed in the cluster. */
+  get seen(): bigint {
+    return this.#seen;
   }
 
   close(): void {
     this.#closed = true;
-    for (const node of this.#nodes) node.agent.destroy();
+    for (const node of this.#all()) node.agent.destroy();
   }
 
   /** Asks a node for its time. Unlike "now", that needs no quorum of the timekeepers. */
@@ -108,7 +140,7 @@ export class Nodes {
     }
     const timeoutMs = Math.min(leftMs, request.timeoutMs ?? leftMs);
     const patienceMs = timeoutMs + EXTRA_MS_PER_BYTE * Buffer.byteLength(request.body ?? "") + SLACK_MS;
-    const node = this.#next();
+    const node = request.leader?.node ?? this.#next();
     // A dead connection looks like a slow answer, so a try that leaves no time for another must not risk one.
     if (patienceMs >= leftMs) this.#freshen(node);
     const outgoing = this.#open(node, request.method, request.path, this.#headers(request, timeoutMs));
@@ -137,6 +169,7 @@ export class Nodes {
       this.#cluster ||= clusterOf(response);
       const time = BigInt(String(response.headers["ebb-time"] ?? 0));
       if (time > this.#seen) this.#seen = time;
+      if (response.headers["ebb-route"]) this.routes.learn(String(response.headers["ebb-route"]));
       if (time === 0n && TOO_LARGE.includes(response.statusCode)) {
         outgoing.destroy();
         throw tooLarge(`a proxy has refused the request as too large, with status ${response.statusCode}`);
@@ -166,7 +199,7 @@ export class Nodes {
 
   /** A firewall that has forgotten one connection has probably forgotten the others too. */
   #dropIdle(): void {
-    for (const socket of this.#nodes.flatMap((node) => Object.values(node.agent.freeSockets).flat())) socket?.destroy();
+    for (const socket of this.#all().flatMap((node) => Object.values(node.agent.freeSockets).flat())) socket?.destroy();
   }
 
   /** Has a node's next request take a connection that is new, or has only just worked. The agent takes the latest. */
@@ -183,10 +216,11 @@ export class Nodes {
     return choice[this.#turn++ % choice.length] as Node;
   }
 
-  #headers({ body, idempotencyKey, call, timeoutMs }: Request, tryMs: number): http.OutgoingHttpHeaders {
+  #headers({ body, idempotencyKey, call, timeoutMs, routed }: Request, tryMs: number): http.OutgoingHttpHeaders {
     const headers: http.OutgoingHttpHeaders = { "ebb-sent": `${this.#seen}` };
     if (this.connection.token) headers.authorization = `Bearer ${this.connection.token.trim()}`;
     if (this.#cluster) headers["ebb-cluster"] = this.#cluster;
+    if (routed && this.connection.direct !== false) headers["ebb-routes"] = "1";
     if (call !== undefined) headers["ebb-call"] = call;
     if (body !== undefined) headers["content-type"] = "application/json";
     if (idempotencyKey !== undefined) headers["idempotency-key"] = idempotencyKey;

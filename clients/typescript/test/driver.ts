@@ -1,10 +1,13 @@
 // Does what test/clients asks for. Its argument names the work.
+import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { json } from "node:stream/consumers";
 import { Ebb } from "ebb-client";
 
 const db = new Ebb({
   endpoints: `${process.env.EBB_URLS}`.split(","),
+  token: process.env.EBB_TOKEN,
+  ca: process.env.EBB_CA && readFileSync(process.env.EBB_CA),
   timeoutMs: process.argv[2] === "calls" ? 20_000 : undefined,
 });
 

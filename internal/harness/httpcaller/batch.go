@@ -65,7 +65,29 @@ func (b *batcher) dispatch(answered int) {
 	}
 }
 
+// runAlone sends a call as a request of its own.
+func (b *batcher) runAlone(w waiter) {
+	var o outcome
+	if w.Get != nil {
+		o.err = b.send(context.Background(), w.deadline, b.node, pathOfGet(w.Get.Key), nil, "", into(&o.Get))
+	} else {
+		o.err = b.send(context.Background(), w.deadline, b.node, "/v1/txn", w.Txn, *w.IdempotencyKey, into(&o.Txn))
+	}
+	w.done <- o
+}
+
 func (b *batcher) run(batch []waiter) {
+	answered := sync.OnceFunc(func() { b.dispatch(1) })
+	defer answered()
+	defer time.AfterFunc(gatherFor, answered).Stop()
+	if len(batch) < b.FewestInBatch {
+		var running sync.WaitGroup
+		for _, w := range batch {
+			running.Go(func() { b.runAlone(w) })
+		}
+		running.Wait()
+		return
+	}
 	var request httpapi.BatchRequest
 	latest := batch[0].deadline // zero, for none, is the latest of all
 	for _, w := range batch {
@@ -74,9 +96,6 @@ func (b *batcher) run(batch []waiter) {
 			latest = w.deadline
 		}
 	}
-	answered := sync.OnceFunc(func() { b.dispatch(1) })
-	defer answered()
-	defer time.AfterFunc(gatherFor, answered).Stop()
 	err := b.send(context.Background(), latest, b.node, "/v1/batch", request, "", func(body io.Reader) error {
 		answered()
 		for lines := jsontext.NewDecoder(body); ; {

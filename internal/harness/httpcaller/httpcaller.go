@@ -34,6 +34,8 @@ type Caller struct {
 	// Otherwise the caller hangs up at its deadline, as a plain user of net/http does. That costs a starved cluster far more:
 	// see journal/callers-that-hang-up.md. It needs a TryTimeout, which ends a request whose node never answers.
 	SendsDeadlines bool
+	// FewestInBatch, if set, has fewer calls that have gathered go as requests of their own, as in the TypeScript client.
+	FewestInBatch int
 
 	options client.Options
 	scheme  string
@@ -226,13 +228,15 @@ func Read[Out any](ctx context.Context, c *Caller, path string, body any) (out *
 	return out, err
 }
 
+func pathOfGet(key []byte) string { return "/v1/get?key=" + url.QueryEscape(string(key)) }
+
 // Get reads a key's current version.
 func (c *Caller) Get(ctx context.Context, key []byte) (out *httpapi.GetResult, err error) {
 	node := c.routes.leaderOf(key)
 	err = persist(ctx, false, func() error {
 		defer func() { node = "" }()
 		if c.gets == nil {
-			return c.ask(ctx, node, "/v1/get?key="+url.QueryEscape(string(key)), nil, "", &out)
+			return c.ask(ctx, node, pathOfGet(key), nil, "", &out)
 		}
 		got, err := c.gets[node].call(ctx, httpapi.BatchCall{Get: &httpapi.GetRequest{Key: key}})
 		out = got.Get

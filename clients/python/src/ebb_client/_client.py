@@ -10,9 +10,10 @@ from . import queries, schema
 from ._draft import Draft
 from ._encoding import binary, with_query
 from ._error import EbbError, ErasedWarning, unanswered
-from ._keys import fixed_time, new_key, using_key
+from ._keys import dated_key, fixed_time, new_key, using_key
 from ._nodes import Nodes, Request
 from ._resend import may_pass, resend
+from ._routes import first_key, key_in
 from ._transact import transact
 from ._transaction import Result, Transaction
 
@@ -41,12 +42,14 @@ class Ebb:
         cluster: str | None = None,
         tag: str = "",
         timeout: float = 30.0,
+        direct: bool = True,
     ) -> None:
         """Take the URLs of some nodes. `tag` labels writes, and each call or page has `timeout` seconds.
 
         `cluster` is the id of the only cluster to use. Without it, endpoints in different clusters are an error.
+        Unless `direct` is false, gets and transactions go straight to their keys' leaders where those can be reached.
         """
-        self._nodes, self._tag, self._timeout = Nodes(endpoints, token, ca_file, cluster), tag, timeout
+        self._nodes, self._tag, self._timeout = Nodes(endpoints, token, ca_file, cluster, direct=direct), tag, timeout
 
     def close(self) -> None:
         """Drop the client's idle connections."""
@@ -60,7 +63,8 @@ class Ebb:
 
     def get(self, key: str | bytes, as_of: str | None = None) -> schema.GetResult:
         """Read a key. If it is absent, "exists" is false. Without a time, the read is linearizable."""
-        request = Request("GET", with_query("/v1/get", {"key": key, "as_of": as_of}), timeout=TRY)
+        path = with_query("/v1/get", {"key": key, "as_of": as_of})
+        request = Request("GET", path, timeout=TRY, key=key_in(key) if as_of is None else None)
         return cast(schema.GetResult, self._ask(request))
 
     def get_many(self, keys: list[str] | list[bytes], as_of: str | None = None) -> schema.GetManyResult:
@@ -78,9 +82,9 @@ class Ebb:
         With an idempotency key, it applies once even if the whole call is made again, as after a crash. Use the id of
         the request or the message that asked for it. Without one, the client makes up a key for its own resending.
         """
-        key = new_key() if idempotency_key is None else idempotency_key
+        key = dated_key(self._nodes.seen) if idempotency_key is None else idempotency_key
         with using_key(key, given=idempotency_key is not None):
-            request = Request("POST", "/v1/txn", {"tag": self._tag, **txn}, key, TRY)
+            request = Request("POST", "/v1/txn", {"tag": self._tag, **txn}, key, TRY, key=first_key(txn))
             return cast(schema.TxnResult, self._ask(request, changes=True))
 
     def transact(

@@ -21,6 +21,11 @@ def new_key(times: Mapping[str, str] | None = None) -> str:
     return AUTOMATIC + str(uuid.uuid4()) + (TIMES + urlencode(times) if times else "")
 
 
+def dated_key(seen: int) -> str:
+    """Make up a transaction's key. A leader that has led since that time knows it for new, and need not look it up."""
+    return f"{AUTOMATIC}at:{seen}:{uuid.uuid4()}"
+
+
 def fixed_time(key: str, time: str) -> str:
     """Return what a time stands for in every call with a key. It must be a timestamp, a date, or in the key."""
     fixed = dict(parse_qsl(key.partition(TIMES)[2])).get(time, time)

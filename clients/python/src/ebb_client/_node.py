@@ -18,6 +18,8 @@ SILENCE = 1.0
 PROBE = 2.0
 # A firewall may have forgotten a connection that has been idle for longer.
 FRESH = 1.0
+# Every node's certificate has this name, though it may lack the address that the node advertises.
+NODE_NAME = "node.ebb.internal"
 
 
 @dataclass(frozen=True)
@@ -74,11 +76,23 @@ class _Watched(io.RawIOBase):
         return io.BufferedReader(self)
 
 
+class _ToAnyNode(http.client.HTTPConnection):
+    """A TLS connection that trusts whichever of the cluster's nodes answers."""
+
+    def __init__(self, host: str, trust: ssl.SSLContext) -> None:
+        super().__init__(host, timeout=PROBE)
+        self._trust = trust
+
+    def connect(self) -> None:
+        super().connect()
+        self.sock = self._trust.wrap_socket(self.sock, server_hostname=NODE_NAME)
+
+
 class Node:
     """Safe to share among threads, and to inherit through a fork."""
 
-    def __init__(self, endpoint: str, trust: ssl.SSLContext | None) -> None:
-        self.host, self._trust = urlsplit(endpoint).netloc, trust
+    def __init__(self, endpoint: str, trust: ssl.SSLContext | None, *, named_by_cluster: bool = False) -> None:
+        self.host, self._trust, self._named_by_cluster = urlsplit(endpoint).netloc, trust, named_by_cluster
         self.shunned_until = 0.0
         self.trouble = ""
         """Why a probe last failed."""
@@ -120,6 +134,8 @@ class Node:
                 self._idle.pop()[0].wire.close()
 
     def _new(self) -> http.client.HTTPConnection:
+        if self._trust and self._named_by_cluster:
+            return _ToAnyNode(self.host, self._trust)
         if self._trust:
             return http.client.HTTPSConnection(self.host, timeout=PROBE, context=self._trust)
         return http.client.HTTPConnection(self.host, timeout=PROBE)

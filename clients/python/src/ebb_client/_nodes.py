@@ -14,6 +14,7 @@ from ._cluster import choose_cluster
 from ._encoding import parse_exactly
 from ._error import EbbError, unanswered
 from ._node import PROBE, Node
+from ._routes import Routes
 
 # For so long, a node that has failed gets requests only if all the others have too.
 SHUN = 2.0
@@ -26,6 +27,8 @@ SLACK = 1.0
 LONGEST_PATH = 60 << 10
 # With these statuses, a server or a proxy refuses a request that it will not read.
 TOO_LARGE = (413, 414, 431)
+# After these, the endpoints may do better than the node that was a key's leader.
+NODE_TROUBLE = ("unavailable", "unknown_outcome")
 ANY_TIMESTAMP = 1_700_000_000_000_000
 
 
@@ -39,6 +42,8 @@ class Request:
     """The most that a node may spend on one try. Without this, it works for as long as the client waits."""
     call: str | None = None
     """What the copies of a change to the cluster's records have in common."""
+    key: bytes | None = None
+    """The key whose leader serves it with no further hop."""
 
 
 def _lines(response: http.client.HTTPResponse) -> Iterator[bytes]:
@@ -68,7 +73,9 @@ def _failure(response: http.client.HTTPResponse) -> EbbError:
 class Nodes:
     """Safe to share among threads."""
 
-    def __init__(self, endpoints: Sequence[str], token: str | None, ca_file: str | None, cluster: str | None) -> None:
+    def __init__(
+        self, endpoints: Sequence[str], token: str | None, ca_file: str | None, cluster: str | None, *, direct: bool
+    ) -> None:
         schemes = {urlsplit(endpoint).scheme for endpoint in endpoints}
         if schemes not in ({"http"}, {"https"}):
             raise ValueError("give a list of endpoints that all start with https://, or all with http://")
@@ -78,6 +85,7 @@ class Nodes:
             raise ValueError("the cluster's id is empty")
         trust = ssl.create_default_context(cafile=ca_file) if schemes == {"https"} else None
         self._nodes = [Node(endpoint, trust) for endpoint in endpoints]
+        self._routes, self._direct = Routes(self._nodes, trust), direct
         self._token = token
         # The latest cluster time that a node has given. It dates writes, so that one which is held up is refused.
         self._seen = 1
@@ -85,8 +93,16 @@ class Nodes:
         self._cluster = cluster or ("" if len(endpoints) == 1 else None)
 
     def close(self) -> None:
-        for node in self._nodes:
+        for node in self._all():
             node.drop_idle()
+
+    def _all(self) -> list[Node]:
+        return self._nodes + self._routes.nodes()
+
+    @property
+    def seen(self) -> int:
+        """A time that has passed in the cluster."""
+        return self._seen
 
     def time(self, left: float) -> int:
         """Ask a node for its time. Unlike "now", that needs no quorum of the timekeepers."""
@@ -109,7 +125,8 @@ class Nodes:
         if self._cluster is None:
             chosen = choose_cluster(self._nodes)
             self._cluster = self._cluster or chosen
-        node = random.choice([n for n in self._nodes if n.shunned_until < time.monotonic()] or self._nodes)
+        leader = self._routes.leader(request.key, self._cluster) if request.key and self._cluster else None
+        node = leader.node if leader else self._any()
         connection, failure = None, None
         try:
             # A dead connection looks like a slow answer, so a try that leaves no time for another must not risk one.
@@ -119,6 +136,8 @@ class Nodes:
             with node.response(connection, patience) as response:
                 self._seen = max(self._seen, int(response.headers.get("Ebb-Time", 0)))
                 self._cluster = self._cluster or response.headers.get("Ebb-Cluster", "")
+                if hint := response.headers.get("Ebb-Route"):
+                    self._routes.learn(hint)
                 if response.status == 200:
                     yield from map(parse_exactly, _lines(response))
                 else:
@@ -130,15 +149,22 @@ class Nodes:
             node.give_back(finished)
         except (OSError, http.client.HTTPException, ValueError, LookupError, TypeError) as error:
             node.shunned_until = time.monotonic() + SHUN
+            if leader:
+                leader.note(served=False)
             # A firewall that has forgotten this connection has probably forgotten the other nodes' too.
-            for suspect in self._nodes if connection and isinstance(error, TimeoutError) else [node]:
+            for suspect in self._all() if connection and isinstance(error, TimeoutError) else [node]:
                 suspect.drop_idle()
             raise unanswered(f"{node.host}: {error!r}", may_have_arrived=connection is not None) from error
         finally:
             if connection:
                 connection.wire.close()
+        if leader:
+            leader.note(served=failure is None or failure.code not in NODE_TROUBLE)
         if failure:
             raise failure
+
+    def _any(self) -> Node:
+        return random.choice([n for n in self._nodes if n.shunned_until < time.monotonic()] or self._nodes)
 
     def _headers(self, request: Request, body: bytes | None, timeout: float) -> dict[str, str]:
         headers = {"Content-Type": "application/json"} if body else {}
@@ -146,6 +172,8 @@ class Nodes:
             headers["Authorization"] = f"Bearer {self._token.strip()}"
         if self._cluster:
             headers["Ebb-Cluster"] = self._cluster
+        if request.key and self._direct:
+            headers["Ebb-Routes"] = "1"
         if request.call is not None:
             headers["Ebb-Call"] = request.call
         headers["Ebb-Sent"] = str(self._seen)
