@@ -1,25 +1,99 @@
 package text
 
 import (
-	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"unicode/utf16"
 	"unicode/utf8"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // AppendJSONField appends "name":"b", or "name_base64":"..." if b is not UTF-8.
 func AppendJSONField(dst []byte, name string, b []byte) []byte {
 	dst = append(append(dst, '"'), name...)
 	if !utf8.Valid(b) {
-		return append(base64.StdEncoding.AppendEncode(append(dst, `_base64":"`...), b), '"')
+		return append(appendBase64(append(dst, `_base64":"`...), b), '"')
 	}
-	start := len(dst)
-	dst, _ = jsontext.AppendQuote(append(dst, `":`...), b) // fails only on invalid UTF-8
-	return EscapeJSON(dst, start)
+	return append(appendEscaped(append(dst, `":"`...), b), '"')
+}
+
+// appendEscaped appends UTF-8 as the inside of a JSON string, with EscapeJSON's escapes too. It is most of the cost of a long value over HTTP.
+func appendEscaped(dst, b []byte) []byte {
+	for len(b) > 0 {
+		if len(b) >= 8 && isPlain(binary.LittleEndian.Uint64(b)) {
+			dst, b = appendWords(dst, b)
+			continue
+		}
+		c, size := b[0], 1
+		if c >= ' ' && c < 0x7f && backslashed[c] == 0 {
+			dst = append(dst, c)
+		} else if c <= '\\' && shortEscapes[c] != 0 {
+			dst = append(dst, '\\', shortEscapes[c])
+		} else {
+			var r rune
+			r, size = utf8.DecodeRune(b)
+			dst = appendPrintable(dst, r)
+		}
+		b = b[size:]
+	}
+	return dst
+}
+
+var (
+	backslashed  = [256]uint8{'"': 1, '\\': 1}
+	shortEscapes = [...]byte{'"': '"', '\\': '\\', '\b': 'b', '\f': 'f', '\n': 'n', '\r': 'r', '\t': 't'}
+)
+
+const ones, highs = 0x0101010101010101, 0x8080808080808080
+
+// isPlain reports whether eight bytes are printable ASCII.
+func isPlain(word uint64) bool { return ((word-' '*ones)|(word+ones)|word)&highs == 0 }
+
+// appendWords is appendEscaped for as long as the next eight bytes are plain. It has no branch for each quote, since stored JSON is full of them.
+func appendWords(dst, b []byte) (_, rest []byte) {
+	for ; len(b) >= 8; b = b[8:] {
+		word := binary.LittleEndian.Uint64(b)
+		if !isPlain(word) {
+			break
+		}
+		if (((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&highs == 0 {
+			dst = binary.LittleEndian.AppendUint64(dst, word)
+			continue
+		}
+		end := len(dst)
+		dst = append(dst, `\\\\\\\\\\\\\\\\`...)
+		out, n := (*[16]byte)(dst[end:]), uint8(0)
+		for _, c := range (*[8]byte)(b) {
+			n += backslashed[c]
+			out[n%16] = c
+			n++
+		}
+		dst = dst[:end+int(n)]
+	}
+	return dst, b
+}
+
+// printableRunes has a bit for each rune of the basic plane. strconv.IsPrint searches for each.
+var printableRunes = sync.OnceValue(func() *[1 << 13]byte {
+	var set [1 << 13]byte
+	for r := range rune(1 << 16) {
+		if strconv.IsPrint(r) {
+			set[r/8] |= 1 << (r % 8)
+		}
+	}
+	return &set
+})
+
+func appendPrintable(dst []byte, r rune) []byte {
+	if r < 1<<16 && printableRunes()[r/8]&(1<<(r%8)) != 0 || strconv.IsPrint(r) {
+		return utf8.AppendRune(dst, r)
+	}
+	for _, unit := range utf16.AppendRune(nil, r) {
+		dst = fmt.Appendf(dst, `\u%04x`, unit)
+	}
+	return dst
 }
 
 // EscapeJSON rewrites the JSON in buf[start:] with escapes for the unprintable characters that
@@ -34,12 +108,10 @@ func EscapeJSON(buf []byte, start int) []byte {
 	rest := string(buf[start:])
 	buf = slices.Grow(buf[:start], len(rest))
 	for _, r := range rest {
-		if r < 0x7f || strconv.IsPrint(r) {
-			buf = utf8.AppendRune(buf, r)
-			continue
-		}
-		for _, unit := range utf16.AppendRune(nil, r) {
-			buf = fmt.Appendf(buf, `\u%04x`, unit)
+		if r < 0x7f {
+			buf = append(buf, byte(r))
+		} else {
+			buf = appendPrintable(buf, r)
 		}
 	}
 	return buf

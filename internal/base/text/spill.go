@@ -1,11 +1,8 @@
 package text
 
 import (
-	"encoding/base64"
 	"slices"
 	"unicode/utf8"
-
-	"github.com/go-json-experiment/json/jsontext"
 )
 
 // spillBytes is how much of a value is encoded at a time. It is a multiple of 3, so that base64 pads only the last piece.
@@ -24,19 +21,16 @@ func (spill Spill) AppendJSONField(dst []byte, name string, b []byte) []byte {
 	if !utf8.Valid(b) {
 		dst = append(dst, `_base64":"`...)
 		for piece := range slices.Chunk(b, spillBytes) {
-			dst = spill(base64.StdEncoding.AppendEncode(dst, piece))
+			dst = spill(appendBase64(dst, piece))
 		}
 		return append(dst, '"')
 	}
-	var quoted []byte
 	for dst = append(dst, `":"`...); len(b) > 0; {
 		end := min(spillBytes, len(b))
 		for end < len(b) && !utf8.RuneStart(b[end]) {
 			end++
 		}
-		quoted, _ = jsontext.AppendQuote(quoted[:0], b[:end]) // fails only on invalid UTF-8
-		quoted = EscapeJSON(quoted, 0)
-		dst, b = spill(append(dst, quoted[1:len(quoted)-1]...)), b[end:]
+		dst, b = spill(appendEscaped(dst, b[:end])), b[end:]
 	}
 	return append(dst, '"')
 }
