@@ -25,7 +25,7 @@ import (
 func (r *rig) meter(p point) func(context.Context, time.Duration) (map[string]float64, error) {
 	return func(ctx context.Context, d time.Duration) (map[string]float64, error) {
 		var profiling errgroup.Group
-		if r.options.profiles != "" && r.isEbb {
+		if r.options.profiles != "" && r.isEbb && !r.kind.logins {
 			for _, kind := range []string{"profile", "allocs"} {
 				profiling.Go(func() error { return r.saveProfile(ctx, p, kind, d) })
 			}
@@ -54,6 +54,9 @@ func (r *rig) counters(ctx context.Context) (map[string]float64, error) {
 				used["server threads' sleeps"] += float64(status.VoluntaryCtxtSwitches)
 			}
 		}
+	}
+	if r.kind.logins { // the metrics need a token
+		return used, err
 	}
 	nodes, scrapeErr := r.scrapeEach(ctx)
 	for _, node := range nodes {

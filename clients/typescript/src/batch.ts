@@ -37,9 +37,10 @@ export class Batchers {
     this.#any = new Batcher(nodes);
   }
 
-  /** Makes one try of a call. */
+  /** Makes one try of a call. Only the first goes to a leader. */
   async call(call: Batchable, timeoutMs: number): Promise<Answer> {
     const leader = call.key && this.nodes.routes.leader(call.key);
+    call.key = undefined;
     if (!leader) return this.#any.call(call, timeoutMs);
     const batcher = this.#byLeader.get(leader) ?? new Batcher(this.nodes, leader);
     this.#byLeader.set(leader, batcher);

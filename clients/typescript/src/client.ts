@@ -109,7 +109,7 @@ export class Ebb {
       const body = strictJson({ ...txn, tag: txn.tag ?? this.#tag });
       const json = `{"txn":${body},"idempotency_key":${JSON.stringify(key)}}`;
       const alone = (): Request => ({ method: "POST", path: "/v1/txn", body, idempotencyKey: key });
-      const call = { json, key: firstKey(txn), alone };
+      const call: Batchable = { json, key: firstKey(txn), alone };
       const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(call, Math.min(left, TRY_MS)));
       return answer.txn as TxnResult;
     });

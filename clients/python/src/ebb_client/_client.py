@@ -2,6 +2,7 @@ import time
 import warnings
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from contextlib import closing
+from dataclasses import replace
 from enum import Enum
 from itertools import chain, islice
 from typing import Any, Self, Unpack, cast
@@ -338,7 +339,14 @@ class Ebb:
         raise unanswered("the feed was cut short", may_have_arrived=True)
 
     def _ask(self, request: Request, *, changes: bool = False) -> Any:
-        return resend(self._timeout, lambda left, _: self._nodes.ask(request, left), changes=changes)
+        def attempt(left: float, _: bool) -> Any:
+            nonlocal request
+            this_try = request
+            if request.key:  # only the first goes to a leader
+                request = replace(request, key=None)
+            return self._nodes.ask(this_try, left)
+
+        return resend(self._timeout, attempt, changes=changes)
 
     def _change(self, path: str, body: object, method: str = "POST") -> Any:
         """Change the cluster's records. The tries that may have applied share one name, so only one of them does."""
