@@ -3,6 +3,7 @@ package text
 import (
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strconv"
 	"sync"
@@ -27,7 +28,7 @@ func appendEscaped(dst, b []byte) []byte {
 			continue
 		}
 		c, size := b[0], 1
-		if c >= ' ' && c < 0x7f && backslashed[c] == 0 {
+		if c >= ' ' && c < 0x7f && c != '"' && c != '\\' {
 			dst = append(dst, c)
 		} else if c <= '\\' && shortEscapes[c] != 0 {
 			dst = append(dst, '\\', shortEscapes[c])
@@ -41,38 +42,34 @@ func appendEscaped(dst, b []byte) []byte {
 	return dst
 }
 
-var (
-	backslashed  = [256]uint8{'"': 1, '\\': 1}
-	shortEscapes = [...]byte{'"': '"', '\\': '\\', '\b': 'b', '\f': 'f', '\n': 'n', '\r': 'r', '\t': 't'}
-)
+var shortEscapes = [...]byte{'"': '"', '\\': '\\', '\b': 'b', '\f': 'f', '\n': 'n', '\r': 'r', '\t': 't'}
 
 const ones, highs = 0x0101010101010101, 0x8080808080808080
 
 // isPlain reports whether eight bytes are printable ASCII.
 func isPlain(word uint64) bool { return ((word-' '*ones)|(word+ones)|word)&highs == 0 }
 
-// appendWords is appendEscaped for as long as the next eight bytes are plain. It has no branch for each quote, since stored JSON is full of them.
+// appendWords is appendEscaped for as long as the next eight bytes are plain. It may stop sooner.
 func appendWords(dst, b []byte) (_, rest []byte) {
-	for ; len(b) >= 8; b = b[8:] {
-		word := binary.LittleEndian.Uint64(b)
+	dst = slices.Grow(dst, len(b)+24)
+	out, n, i := dst[:cap(dst)], len(dst), 0
+	for ; i+8 <= len(b) && n+24 <= len(out); i += 8 {
+		word := binary.LittleEndian.Uint64(b[i:])
 		if !isPlain(word) {
 			break
 		}
-		if (((word^'"'*ones)-ones)|((word^'\\'*ones)-ones))&highs == 0 {
-			dst = binary.LittleEndian.AppendUint64(dst, word)
-			continue
-		}
-		end := len(dst)
-		dst = append(dst, `\\\\\\\\\\\\\\\\`...)
-		out, n := (*[16]byte)(dst[end:]), uint8(0)
-		for _, c := range (*[8]byte)(b) {
-			n += backslashed[c]
-			out[n%16] = c
+		binary.LittleEndian.PutUint64(out[n:], word)
+		// Each quote or backslash moves the rest of the word on by one. In ASCII no sum carries.
+		const lows = 0x7f * ones
+		for special := ^(((word ^ '"'*ones) + lows) & ((word ^ '\\'*ones) + lows)) & highs; special != 0; special &= special - 1 {
+			at := bits.TrailingZeros64(special) / 8
+			out[n+at] = '\\'
 			n++
+			binary.LittleEndian.PutUint64(out[n+at:], word>>(8*at))
 		}
-		dst = dst[:end+int(n)]
+		n += 8
 	}
-	return dst, b
+	return out[:n], b[i:]
 }
 
 // printableRunes has a bit for each rune of the basic plane. strconv.IsPrint searches for each.
