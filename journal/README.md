@@ -19,6 +19,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [slices-of-time](slices-of-time.md): Counting a plan's transactions on many nodes.
 - [summaries](summaries.md): Passing over ranges that the bad writer never touched.
 - [gates](gates.md): A rewind that is armed in the log and fenced in memory.
+- [gateway](gateway.md): What a gateway is trusted with, why it does not route, and what its hop costs.
 - [drafts](drafts.md): One timestamp for a fix of any size, with every read as a condition: the model, and what building it changed.
 - [reading-a-preview](reading-a-preview.md): Reading the data as a repair would leave it, and committing that plan by its id.
 - [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
@@ -110,6 +111,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [warming-clients](warming-clients.md): How long a new client stays cold, and why it starts slowly.
 - [swamped-nodes](swamped-nodes.md): Sparing a few nodes whose networks are full, and the healthy clusters that this first slowed.
 - [new-clients](new-clients.md): Packed routes, calls that are passed on, and dialling only as fast as a client is used.
+- [news-of-dead-nodes](news-of-dead-nodes.md): Answers name silent neighbours, so clients stop searching; and why calls are no longer passed on.
 - [nodes-on-duty](nodes-on-duty.md): Timekeepers and relays lead less, as far as that costs the others a tenth.
 - [one-loop](one-loop.md): One loop for a node, and blocking code that a seed can replay. **Partly superseded:** reads on the loop by [waiting](waiting.md).
 - [rations](rations.md): Keeping heartbeats on time when every replica has work.

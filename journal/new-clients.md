@@ -1,5 +1,7 @@
 # Clients that start together
 
+*The passing on of calls has since been [deleted](news-of-dead-nodes.md).*
+
 This supersedes the B-tree and the sweep of lookups in [routing](routing.md), and adds a tree of copies to [the directory](directory.md).
 
 **Problem.** On 312 nodes, 128 new clients timed out for up to 19 s. A deploy restarts thousands. On 42 machines, 112 new clients used 6.4 cores for 6 to 8 s, and a load machine that was short of CPU never recovered.
