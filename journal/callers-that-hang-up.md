@@ -89,3 +89,14 @@ The records show three kinds of failure.
 - Rewinds of those keys begin faster than they commit, so the status keeps listing some as stuck. The test then prints "slow to answer", probably from a last check that ran out of time.
 
 The last row was aimed at the second kind. Its runs failed like those beside them, so it was not kept. It would take turns from writers, and needs a quieter machine to be judged.
+
+## Still there after credits and news
+
+Twelve black boxes ran side by side, each on two cores beside two busy loops, with the seeds 2007 and 2008. Each was cut off after 75 s.
+
+| Build | Callers that hang up | With `--deadlines` |
+|---|---|---|
+| Release 0.5.0 | 24 of 24 failed | 6 passed, 1 failed and 5 were cut off |
+| With credits, and [news of dead nodes](news-of-dead-nodes.md) | 20 failed, and 4 were cut off | All 12 were cut off |
+
+So neither helps, as one would expect: the connections that are lost are the callers' own. Whether the last cell is a slower recovery, or only the black box's added work, was not found out. Without the busy loops, on a crowded machine, three runs that hung up served in 3 to 13 s.

@@ -48,7 +48,19 @@ HTTP and etcd's protocol use the node's own front. That needed a clock, so the g
 
 So a small cluster is better off without one: 256 clients got 49,600 calls a second through it, and 61,700 directly. In a profile of that load, system calls were 46% of the gateway's time, and its own logic about 5%. The added wait at 16 clients is more than a hop, and was not explained.
 
-CROWD
+## A crowd
+
+The `crowd` scenario starts 1,000 clients at once against 30 nodes, on one machine. With `-crowd-gateways`, each hundred share a gateway, whose CPU is not counted below. Each column is three runs. They were made half an hour apart on different machines, and no call failed.
+
+| | Direct | Through ten gateways |
+|---|---|---|
+| The slowest call, s | 3.8 to 4.9 | 0.64 to 0.79 |
+| The p99 is normal after, s | 5.25 to 6 | 0.75 to 1 |
+| The p99 after ten seconds, ms | 15 to 30 | 53 to 91 |
+| CPU-seconds: clients; nodes | 94 to 97; 150 to 157 | 59 to 64; 135 to 141 |
+
+So it cures the start. The calm is worse here, probably because the gateways' CPU comes out of the same cores. At 67 calls a second between a gateway and a node, few calls share a packet. It has not been run on many machines.
+
 ## Not built
 
 - Merging the waiting reads of one key, and serving lookups from one directory.
