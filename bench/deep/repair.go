@@ -106,9 +106,14 @@ func init() {
 	})
 	steps["repaired"] = ofDeploy("check that none of its writes shows", func(n *node, ctx context.Context, d deploy) (string, error) { return n.check(ctx, d, false) })
 	steps["damaged"] = ofDeploy("check that all do, but for later puts", func(n *node, ctx context.Context, d deploy) (string, error) { return n.check(ctx, d, true) })
-	steps["ebb"] = step{":WORD:WORD...  run that command", func(ctx context.Context, n *node, args []string) (string, error) {
+	steps["ebb"] = step{":WORD:WORD...  run that command, in which @DEPLOY is the time before it", func(ctx context.Context, n *node, args []string) (string, error) {
+		for _, d := range deploys {
+			if i := slices.Index(args, "@"+d.tag); i >= 0 {
+				args[i] = strconv.FormatInt(int64(n.before(d)), 10)
+			}
+		}
 		out, err := exec.CommandContext(ctx, n.ebb, append(args, "--endpoints", n.cluster.Endpoints()[0])...).CombinedOutput()
-		return fmt.Sprintf("lines=%d %.200q", bytes.Count(out, []byte("\n")), strings.Join(strings.Fields(string(out)), " ")), err
+		return fmt.Sprintf("lines=%d %.120q", bytes.Count(out, []byte("\n")), strings.Join(strings.Fields(string(out)), " ")), err
 	}}
 }
 
