@@ -11,7 +11,9 @@ func init() {
 		inRule("the index selects by a chunk's first writer", "storage/mvcc/index_merge.go", "b.writers[b.writer] ||", "b.writers[0] ||"),
 		inRule("discarding looks only at the bad keys", walk, " && (rule.Dependents != pb.Rule_UNDO || rule.Suspects != nil) {", " {"),
 		inRule("an undo finds no keys under a marker", walk, "s = SwitchedBy(v.exceptions(m).Narrow(m.Rule, m.To, m.At), m.To, s.After)", "return s, m != nil"),
-		inRule("a rebuild's gap is taken to have its writes", index, "x.onlyRewinds = false // its chunks", "// its chunks"),
+		fault{name: "repair: a rebuild's gap is taken to have its writes", unit: "TestAGapThatIsBeingRebuiltDoesNotPassForHavingItsWrites", unitIn: "storage/mvcc", edits: []edit{
+			{index, "x.onlyRewinds = false // its chunks", "// its chunks"},
+		}},
 		inRule("a crash's gap is taken to have its writes", index, "x.onlyRewinds = x.onlyRewinds || x.whole == x.resumed", "x.onlyRewinds = true"),
 		inPlan("a chain that is continued loses a page", "TestAChainThatWasBegunIsFinished", chains, "case q.Skip > 0 || len(", "case len("),
 		inPlan("a chain that is continued loses a round", "TestALongChainGetsEveryRound", chains, "|| len(c.known) > 0 && keys", "|| false && keys"),

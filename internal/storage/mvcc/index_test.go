@@ -145,3 +145,33 @@ func TestStepOfARebuildIsBoundedInBytes(t *testing.T) {
 		t.Errorf("the index has %d versions (%t)", versions, whole)
 	}
 }
+
+// A gap that rewinds have left has its writes, until a rebuild drops them to list all its versions afresh.
+func TestAGapThatIsBeingRebuiltDoesNotPassForHavingItsWrites(t *testing.T) {
+	const written = 100
+	f, x := indexed(t, 10)
+	f.commit(func(b *Batch) {
+		x.advance(b, 1)
+		x.SkipRewind(b, 20, 8<<10)
+		for at := int64(21); at < 21+written; at++ {
+			key, v := fmt.Appendf(nil, "k%06d", at), Stored{Exists: true}
+			b.Write(User, key, at, v)
+			x.Add(key, at, &v)
+		}
+		x.SkipRewind(b, 200, 8<<10)
+	})
+	f.view.Span, f.view.Rewound = everything[0], 200 // the index has not been told what the rewinds were
+	for p, steps, done := x.NewRebuild(), 0, false; !done; steps++ {
+		f.view.Index = *x
+		f.read(func(r *Reader) {
+			var counted uint64
+			whole, err := r.Tally(everything, 20, 200, true, func(int64, int64) bool { return true }, func(run Run) bool { counted += run.Count; return true })
+			if f.must(err); whole && counted != written || !whole && steps == 0 {
+				t.Fatalf("after %d steps the index counts %d writes of %d, and says that it has them all: %t", steps, counted, written, whole)
+			}
+			edits, err := r.Rebuild(p, 20, 8<<10)
+			f.must(err)
+			f.commit(func(b *Batch) { b.Apply(edits); done = x.Finish(b, p) })
+		})
+	}
+}
