@@ -35,8 +35,9 @@ class DraftTest(unittest.TestCase):
         draft.transact(lambda tx: tx.put("again/count", str(len(tx.scan("again/span/")))))
         self.assertEqual(draft.transact(lambda tx: tx.get_many(["again/c", "again/sum"])), [b"10", b"20"])
         self.assertEqual((len(draft), self.rows("again/")), (6, {"a": "1"}))
-        for key in "c", "absent", "span/1", "sum":
+        for key in "c", "absent", "span/1":
             db.put(f"again/{key}", "100")
+        db.txn({"then": [{"add": "again/sum", "amount": 100}]})
 
         preview = db.preview_fix(draft.upload())
         self.assertEqual((preview["fixed"], preview["kept"]), (2, 4))
