@@ -21,7 +21,7 @@ const (
 	// A write costs about this much for each key and for each byte, on its three replicas together.
 	keyCost, byteCost = 8 * time.Microsecond, 10 * time.Nanosecond
 	// A fix's staged version is in no cache and no index.
-	stagedCost = 4 * time.Microsecond
+	stagedCost = time.Microsecond
 	// A write waits for at most longestHold, or a quarter of its time.
 	longestHold = 500 * time.Millisecond
 )
