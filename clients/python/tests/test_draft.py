@@ -37,7 +37,7 @@ class DraftTest(unittest.TestCase):
         self.assertEqual((len(draft), self.rows("again/")), (6, {"a": "1"}))
         for key in "c", "absent", "span/1":
             db.put(f"again/{key}", "100")
-        db.txn({"then": [{"add": "again/sum", "amount": 100}]})
+        db.txn({"then": [{"add": "again/sum", "amount": "100"}]})
 
         preview = db.preview_fix(draft.upload())
         self.assertEqual((preview["fixed"], preview["kept"]), (2, 4))

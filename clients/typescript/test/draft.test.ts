@@ -40,7 +40,7 @@ test("only the overtaken functions run again, and only once", async () => {
   assert.equal(`${await draft.transact((tx) => tx.getMany(["again/c", "again/sum"]))}`, "10,20");
   assert.deepEqual([draft.size, await rows("again/")], [6, { a: "1" }]);
   for (const key of ["c", "absent", "span/1"]) await db.put(`again/${key}`, "100");
-  await db.txn({ then: [{ add: "again/sum", amount: 100 }] });
+  await db.txn({ then: [{ add: "again/sum", amount: "100" }] });
 
   const preview = await db.previewFix(await draft.upload());
   assert.deepEqual([preview.fixed, preview.kept], [2, 4]);
