@@ -14,7 +14,7 @@ import (
 )
 
 // Fixes writes corrections as new history. A rewind takes whole writes back. A fix can take back one field and keep
-// later changes to the others, compute a field, or commit transactions that a program has drafted.
+// later changes to the others, compute a field, commit transactions that a program has drafted, or bring keys back from a backup.
 //
 // A fix runs on the nodes, and commits all its writes at one timestamp, with the tag fix:ID. It overwrites nothing that it
 // has not seen. Its record is a [Rewind] whose Fix is set, so Client.Rewinds, GetRewind,
@@ -24,10 +24,10 @@ type Fixes struct{ c *Client }
 // Fixes returns the calls that preview and make fixes.
 func (c *Client) Fixes() Fixes { return Fixes{c} }
 
-// FixPlan says what to fix. It has one of Revert, Set, Draft and Stored.
+// FixPlan says what to fix. It has one of Revert, Set, Restore, Draft and Stored.
 type FixPlan struct {
 	// Spans, To, Filter, Leave and IgnoreAlwaysLeave are as in a RewindPlan. Revert needs a Filter. With one, Set is only for the
-	// keys that have a chosen write in force. A Draft gives its own Spans and To, and takes no Filter.
+	// keys that have a chosen write in force. A Draft gives its own Spans and To, and takes no Filter. Restore takes no To or Filter.
 	Spans             []Span
 	To                Timestamp
 	Filter            Filter
@@ -36,9 +36,10 @@ type FixPlan struct {
 	// NoCounters says that there are none but those in Leave. It is needed only until the cluster has declared its counters.
 	NoCounters bool
 
-	Revert *Revert
-	Set    *Set
-	Draft  *Draft
+	Revert  *Revert
+	Set     *Set
+	Restore *Restoration
+	Draft   *Draft
 	// Stored names a draft that the cluster has. A preview's plan has it in place of Draft.
 	Stored DraftID
 
@@ -82,7 +83,7 @@ type FixRecord struct {
 
 // FixAccount counts what a fix would do, or has done.
 type FixAccount struct {
-	// Fixed counts the chosen transactions that it reverts, the rows that it sets, or the draft's transactions that it commits.
+	// Fixed counts the chosen transactions that it reverts, the rows that it sets or restores, or the draft's transactions that it commits.
 	// Kept counts those that it leaves, and Reasons says why. With Revert.Cut, both count writes.
 	Fixed, Kept uint64
 	Reasons     []ReasonCount
@@ -142,6 +143,8 @@ func fixPlanOf(start *pb.StartRewind) FixPlan {
 		plan.Revert = &Revert{r.Fields, r.Additive, start.Dependents == pb.Rule_Dependents(CutTransactions)}
 	} else if s := start.Fix.GetSet(); s != nil {
 		plan.Set = &Set{s.Where, s.Assignments, Timestamp(s.Old)}
+	} else if r := start.Fix.GetRestore(); r != nil {
+		plan.Restore = &Restoration{URL: r.Url, At: Timestamp(r.At), Until: Timestamp(r.Until)}
 	}
 	return plan
 }
@@ -159,10 +162,12 @@ func (p FixPlan) Choice() RewindPlan {
 }
 
 func (p FixPlan) check() error {
-	sources := slices.DeleteFunc([]bool{p.Revert != nil, p.Set != nil, p.Draft != nil, p.Stored.Given()}, func(given bool) bool { return !given })
+	sources := slices.DeleteFunc([]bool{p.Revert != nil, p.Set != nil, p.Restore != nil, p.Draft != nil, p.Stored.Given()}, func(given bool) bool { return !given })
 	switch filtered := !p.Filter.Empty(); {
 	case len(sources) != 1:
-		return errorf(ErrInvalid, "a fix has just one of these: something to revert, fields to set, or a draft")
+		return errorf(ErrInvalid, "a fix has just one of these: something to revert, fields to set, a backup, or a draft")
+	case p.Restore != nil && (filtered || p.To != 0 && p.At == 0):
+		return errorf(ErrInvalid, "a restore takes no filter, and no time but those of its backup and of the damage")
 	case p.Revert != nil && !filtered:
 		return errorf(ErrInvalid, "a fix that reverts needs a filter, to choose the transactions")
 	case p.Draft != nil && (filtered || len(p.Spans) > 0 || p.To != 0):
@@ -182,6 +187,8 @@ func (p FixPlan) message() *pb.Fix {
 		fix.Source = &pb.Fix_Revert{Revert: &pb.FixRevert{Fields: p.Revert.Fields, Additive: p.Revert.Additive}}
 	case p.Set != nil:
 		fix.Source = &pb.Fix_Set{Set: &pb.FixSet{Where: p.Set.Where, Assignments: p.Set.Assignments, Old: int64(p.Set.Old)}}
+	case p.Restore != nil:
+		fix.Source = &pb.Fix_Restore{Restore: &pb.FixRestore{Url: p.Restore.URL, At: int64(p.Restore.At), Until: int64(p.Restore.Until)}}
 	default:
 		fix.Source = &pb.Fix_Draft{Draft: p.Stored.message()}
 	}
@@ -196,6 +203,8 @@ type preparedFix struct {
 	leave []*pb.Span
 	// pin holds the history that it needs, and may be nil.
 	pin *route.Pin
+	// backup is set for a restore.
+	backup *pb.FoundBackup
 }
 
 func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p preparedFix, err error) {
@@ -213,8 +222,15 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 	if err := f.checkReadable(ctx, plan); err != nil {
 		return p, err
 	}
-	if plan.Filter.Empty() && plan.Set != nil {
-		if plan.At, err = f.c.instant(ctx, plan.Spans, plan.At, plan.Set.Old); err != nil {
+	if p.plan = plan; plan.Restore != nil {
+		err = f.findBackup(ctx, &p, hold)
+		defer p.pin.Release() // once the next is held
+		if plan = p.plan; err != nil {
+			return p, err
+		}
+	}
+	if plan.Filter.Empty() && plan.Set != nil || plan.Restore != nil && plan.Restore.Until == 0 {
+		if plan.At, err = f.c.instant(ctx, plan.Spans, plan.At, cmp.Or(plan.Set, new(Set)).Old); err != nil {
 			return p, err
 		}
 		plan.To = plan.At
@@ -227,7 +243,7 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 	if err != nil {
 		return p, err
 	}
-	p = preparedFix{plan: plan, start: start, leave: start.Leave}
+	p = preparedFix{plan: plan, start: start, leave: start.Leave, backup: p.backup}
 	start.Leave, _ = wireSpans(plan.Leave) // complete has checked them, and the node adds what is always left
 	start.Fix, start.Reason, start.Token = plan.message(), plan.Reason, []byte(plan.Token)
 	if plan.Preview != "" {
@@ -289,6 +305,11 @@ func (f Fixes) Start(ctx context.Context, plan FixPlan) (Rewind, error) {
 		return Rewind{}, err
 	}
 	defer p.pin.Release()
+	if plan.Restore != nil && plan.Restore.RaiseCounters {
+		if err := f.raiseCounters(ctx, p); err != nil {
+			return Rewind{}, err
+		}
+	}
 	return f.c.start(ctx, p.start)
 }
 

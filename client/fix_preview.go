@@ -56,7 +56,7 @@ type FixReason int
 
 // The reasons.
 const (
-	// Overwritten is for a later change to the same field. For a draft, a key has been written since it was read.
+	// Overwritten is for a later change to the same field. For a draft, a key has been written since it was read, and for a restore since the damage.
 	Overwritten = FixReason(pb.FixReason_OVERWRITTEN)
 	// EarlierFix is for a key that a fix has written since, and that may have been reverted already.
 	EarlierFix = FixReason(pb.FixReason_EARLIER_FIX)
@@ -114,9 +114,10 @@ func (f Fixes) Preview(ctx context.Context, plan FixPlan) (*FixPreview, error) {
 		return nil, err
 	}
 	p := &FixPreview{Plan: prepared.plan, AlwaysLeft: spansOf(keys.Subtract(prepared.leave, prepared.start.Leave)), fixes: f, prepared: prepared}
+	var raised []LoweredNumber
 	sched.Parallel(f.c.rt, 2, 2, func(i int) {
 		if i == 0 {
-			err = p.count(ctx)
+			raised, err = p.count(ctx)
 		} else {
 			p.warn(ctx, plan)
 		}
@@ -124,27 +125,34 @@ func (f Fixes) Preview(ctx context.Context, plan FixPlan) (*FixPreview, error) {
 	if err != nil {
 		p.Close()
 		return nil, err
+	} else if len(raised) > 0 {
+		p.Warnings = append(p.Warnings, Warning{RaisesCounters, "it first raises the numbers that have fallen since the backup: " + listLowered(raised)})
 	}
 	return p, nil
 }
 
-func (p *FixPreview) count(ctx context.Context) error {
+// count returns the numbers that a restore would raise.
+func (p *FixPreview) count(ctx context.Context) (raised []LoweredNumber, _ error) {
 	if policy, err := p.fixes.c.Policy(ctx); err != nil {
-		return err
+		return nil, err
 	} else if !policy.CountersAnswered() && !p.Plan.NoCounters {
-		return failure(ctx, keys.ErrCountersUndeclared)
+		return nil, failure(ctx, keys.ErrCountersUndeclared)
 	}
 	result, err := p.fixes.c.askPreview(ctx, p.prepared.question())
 	if err != nil {
-		return err
-	} else if result.Refusal != nil {
-		return refusal(result.Refusal.Message, Account{})
+		return nil, err
+	}
+	verdict := verdictOf(result.Refusal, result.LoweredNumbers)
+	if from := p.Plan.Restore; from == nil && result.Refusal != nil {
+		return nil, refusal(result.Refusal.Message, Account{})
+	} else if result.Refusal != nil && (!from.RaiseCounters || len(verdict.lowered) == 0) {
+		return nil, verdict.refusal
 	}
 	p.Account, p.Conflicts = fixAccountOf(result.Fix), each(result.Fix.GetConflicts(), fixConflictOf)
 	if p.Account.Writes() == 0 {
-		return nil
+		return verdict.lowered, nil
 	}
-	return p.sample(ctx)
+	return verdict.lowered, p.sample(ctx)
 }
 
 // sample takes a few changes from the start of each of the first prefixes, so that a correction shows its invoices and its balances.
@@ -174,6 +182,9 @@ func (p *FixPreview) sample(ctx context.Context) error {
 
 // warn finds the slips that a rewind of the same writes would be warned of. They are only advice, so it gives up on any error.
 func (p *FixPreview) warn(ctx context.Context, given FixPlan) {
+	if given.Restore != nil {
+		p.warnOfBackup(ctx)
+	}
 	if given.Filter.Empty() {
 		return
 	}

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/cluster/lowered"
 )
 
@@ -93,62 +91,4 @@ func checkInUpgrade(ctx context.Context, c *Client, start *pb.StartRewind) error
 	}
 	v, err := judgeInUpgrade(ctx, c, meant, policy.Settings, at)
 	return cmp.Or(err, v.refusal)
-}
-
-// mendNumbers refuses a restore if the backup has a higher number than the cluster in some left keys, or raises those if the plan says so.
-// It would otherwise bring back records without their count.
-func (r *liveRestore) mendNumbers(ctx context.Context, watched []*pb.Span) error {
-	backup := backupReader{client: r.Client, spans: watched, unread: watched}
-	if _, err := backup.find(ctx, &pb.FindBackup{Url: r.backup.url, Spans: watched, At: r.backup.at}); err != nil {
-		return err
-	}
-	const page = 1000
-	for len(backup.unread)+len(backup.rows) > 0 {
-		if err := backup.fill(ctx, page, math.MaxInt); err != nil {
-			return err
-		}
-		some := backup.rows[:min(len(backup.rows), page)]
-		backup.rows = backup.rows[len(some):]
-		lowered, err := r.loweredSince(ctx, some)
-		if err == nil && len(lowered) > 0 {
-			err = r.raise(ctx, lowered)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// loweredSince returns the numbers among a backup's rows that are now lower, or gone.
-func (c *Client) loweredSince(ctx context.Context, backedUp []rows.Row) (lowered []LoweredNumber, _ error) {
-	var numbers []LoweredNumber
-	for _, row := range backedUp {
-		if n, ok := keys.Number(true, row.Value); ok {
-			numbers = append(numbers, LoweredNumber{Key: row.Key, Was: n})
-		}
-	}
-	if len(numbers) == 0 {
-		return nil, nil
-	}
-	held, _, err := c.GetMany(ctx, each(numbers, func(n LoweredNumber) []byte { return n.Key }), 0)
-	for i, v := range held {
-		if now, ok := keys.Number(v.Exists, v.Value); ok && now < numbers[i].Was {
-			lowered = append(lowered, LoweredNumber{numbers[i].Key, numbers[i].Was, now})
-		}
-	}
-	return lowered, err
-}
-
-// raise adds, since a put could undo a draw that has come meanwhile.
-func (r *liveRestore) raise(ctx context.Context, lowered []LoweredNumber) error {
-	if !r.plan.RaiseCounters {
-		return pb.Errorf(pb.Code_REFUSED, "it leaves numbers that have fallen since the backup, and would then be issued twice (%s): "+
-			"add --raise-counters; or, if they are no counters, add --ignore-always-leave and name with --leave all that should stay", listLowered(lowered))
-	}
-	if r.result.Raised += uint64(len(lowered)); r.preview {
-		return nil
-	}
-	_, err := r.Batch(ctx, each(lowered, func(n LoweredNumber) Write { return Add(n.Key, n.Was-n.Now) }))
-	return err
 }

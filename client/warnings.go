@@ -60,12 +60,18 @@ const (
 	LateMatches
 	// UnjudgedTransactions is a plan from Narrow whose expression could not judge some transactions.
 	UnjudgedTransactions
+	// OtherCluster is a restore from the backup of another cluster.
+	OtherCluster
+	// ErasedKeys is a restore of some keys that this cluster or the backup's has erased.
+	ErasedKeys
+	// RaisesCounters is a restore that first raises some numbers, as Restoration.RaiseCounters lets it.
+	RaisesCounters
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
 		"earlier_writes", "unmatched_spans", "brings_back", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked",
-		"reaches_old_history", "late_matches", "unjudged_transactions")
+		"reaches_old_history", "late_matches", "unjudged_transactions", "other_cluster", "erased_keys", "raises_counters")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.

@@ -79,7 +79,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
 - [backup-latency](backup-latency.md): Five ways of keeping a full backup from slowing the traffic.
 - [backup-holds](backup-holds.md): How a reader keeps backups from expiring, and why the record is not in the destination.
-- [live-restore](live-restore.md): Why a restore into a running cluster is made of ordinary transactions.
+- [live-restore](live-restore.md): A restore into a running cluster was ordinary transactions, and is now a fix. How it knows what came after the damage.
 - [version-floor](version-floor.md): Working beside the last release only, and what a cluster below its version does.
 - [full-stop-upgrade](full-stop-upgrade.md): Why this release does not roll, and how older builds are refused.
 - [clusters-of-one](clusters-of-one.md): A lone node waits for trust, or is marked as alone for good.

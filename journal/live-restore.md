@@ -5,6 +5,8 @@
 Damage that was noticed after the retention window could be mended only by restoring a whole second cluster, exporting from it and importing. For one tenant of a 40 TB cluster that is absurd, and an import is not atomic and deletes nothing.
 The restore had to appear at one timestamp, be exact under concurrent writers, never revive an erased key, and be possible to take back. It also had to add as little protocol as it could.
 
+Releases 0.4.0 and 0.5.0 made it of ordinary transactions, as the next three sections tell. It has since [become a fix](#as-a-fix).
+
 ## The options
 
 | Option | Verdict |
@@ -44,11 +46,22 @@ These are single runs on a busy machine, with 300,000 keys in one range and abou
 Only four parts were replaced there, so a large busy range would have made backups crawl for a whole window. Halving works well because it halves both the keys that can conflict and the time in which they can.
 A part grows again by a quarter after each success. A restore that is a single transaction is never halved, so it can still leave 10,000 pieces, once.
 
-## What is left
+## As a fix
 
-Parts go one after another, at about 100,000 keys a second; [the manual](../docs/live-restore.md#speed) has the runs. Writing several at once has not been tried, and would need a record of spans in place of one key.
+Once [a fix had one timestamp](drafts.md), the first option cost nothing new. A restore is a fix whose keys are each decided alone: the node that leads a range compares a page of it with the backup's, and stages what differs.
+Parts, resuming, the fallback, and the checks for a rewind between two parts all went, with 700 lines of the client. The nodes still answer a client of 0.5.0, until those are refused.
+
+**What came after the damage.** A key that exists says when it was written, however long ago. Only deletions are forgotten. So the job's time is the end of the damage if the ranges still have that, and otherwise the latest backup's moment.
+The backups are read for the time between, through as many chains as it takes. A full backup has a window of history, so it is preferred to a day of increments. A span delete over an absent key counts, since a tenant that was deleted by mistake may later be deleted on purpose.
+
+**The last round must not wait for the store.** A changed key needs its backed-up value again, inside the fence, and that can take a request for each increment.
+
+| Option | Verdict |
+|---|---|
+| Stage every key, so that a change needs nothing | Keys that were right would get versions. |
+| Infer the value: what is staged, or else what the key held | A round that fails may have retracted it, so the coordinator would have to remember every changed key. |
+| Each node keeps the pages that it has read | Chosen. It also lets a preview, its samples and the commit share one reading. A restore that outgrows the cache is slower, and still right. |
 
 ## Checks
 
-The simulator's restorers pick moments that they once scanned, some of which only the backups still have, and compare every part as of its timestamp with that scan.
-A restore whose caller heard no answer is found by its tag in the history, and must be whole too. Seven planted faults are each caught on the first seed.
+The simulator's restorers pick moments that they once scanned, some of which only the backups still have. Each restore that the cluster lists is compared with that scan, and with a feed of what has changed since the damage.

@@ -61,7 +61,7 @@ func TestALeftNumberThatTheDamageDeletedIsRaisedFirst(t *testing.T) {
 	s.run(damage)
 	const restore = "ebb restore $ROOT/b --all --at latest"
 	s.exits(2, "%s --yes", restore).says(`"counter/t7" from 3 to 0`, "--raise-counters")
-	s.run("%s --raise-counters --dry-run", restore).says("1 number")
+	s.run("%s --raise-counters --dry-run", restore).says("first raises", `"counter/t7" from 3 to 0`)
 	s.run("ebb scan --all").prints("")
 	s.run("%s --raise-counters --yes", restore)
 	s.run("ebb scan --all").prints("counter/t7\t3\ninvoice/t7/1\t100\n")

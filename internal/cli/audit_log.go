@@ -87,7 +87,7 @@ const shownReason = 60
 var takeReasons = []string{
 	"backup forget", "backup run", "backup start", "backup stop", "clock attest", "clock step", "feeds add", "feeds remove",
 	"freeze add", "freeze release", "init", "nodes decommission", "nodes drain", "nodes lost", "nodes maintain", "nodes rebuild",
-	"nodes resume", "nodes trust", "pin add", "pin release", "ranges recover", "restore", "retention", "rewinds cancel", "settings", "split",
+	"nodes resume", "nodes trust", "pin add", "pin release", "ranges recover", "retention", "rewinds cancel", "settings", "split",
 	"timekeepers replace", "users add", "users grant", "users limit", "users remove", "users revoke", "users token",
 }
 

@@ -71,13 +71,17 @@ nodes, and commits at one timestamp, with the tag fix:ID. ebb rewinds lists it, 
 		return a.fix(ctx, plan, how, what.chosen.skipUnjudged)
 	})
 	what.add(cmd)
-	flags := cmd.Flags()
 	how.addConsent(cmd)
-	flags.BoolVar(&how.changes, "changes", false, "with --dry-run: list each key that it writes, before and after")
-	flags.BoolVar(&how.conflicts, "conflicts", false, "with --dry-run: list the keys in which it leaves something, and why")
-	cmd.MarkFlagsMutuallyExclusive("changes", "conflicts")
+	how.addFixListings(cmd)
 	shortenHelp(cmd, commonFixFlags)
 	return cmd
+}
+
+func (f *planFlags) addFixListings(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.BoolVar(&f.changes, "changes", false, "with --dry-run: list each key that it writes, before and after")
+	flags.BoolVar(&f.conflicts, "conflicts", false, "with --dry-run: list the keys in which it leaves something, and why")
+	cmd.MarkFlagsMutuallyExclusive("changes", "conflicts")
 }
 
 func (f *fixFlags) add(cmd *cobra.Command) {

@@ -70,6 +70,8 @@ func (a *app) nothingMatches(p *client.FixPreview) error {
 	switch r := p.Plan.Revert; {
 	case p.Account.Fixed+p.Account.Kept+p.Account.Unchanged > 0:
 		return nil
+	case p.Plan.Restore != nil:
+		return a.nothingToRestore(p)
 	case r == nil:
 		return exitf(exitNotFound, "no row matches, so there is nothing to fix")
 	case len(r.Fields) > 0:
@@ -116,13 +118,13 @@ func (a *app) approveFix(ctx context.Context, p *client.FixPreview, yes, skipUnj
 		out.printFixAdvice(ctx, p)
 	}
 	_ = out.stdout.Flush()
-	unjudged := outcome.Count(client.NoResult, client.NotJSON)
+	unjudged, idle := outcome.Count(client.NoResult, client.NotJSON), p.Account.Writes() == 0 && warningOf(p, client.RaisesCounters) == ""
 	switch {
 	case yes && unjudged > 0 && p.Plan.Set != nil && p.Plan.Preview == "" && !skipUnjudged:
 		return false, usagef("the expressions have no result for %s, so no fix was started; mend them, or add --skip-unjudged to fix the others", text.Count(unjudged, "row"))
-	case p.Account.Writes() == 0 && a.json:
+	case idle && a.json:
 		return false, a.printJSON(result.FixPreviewOf(p, ""))
-	case p.Account.Writes() == 0:
+	case idle:
 		return false, nil
 	case yes:
 		return true, nil

@@ -3,7 +3,6 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -44,7 +43,7 @@ func BenchmarkLiveRestore(b *testing.B) {
 		splits = append(splits, invoiceKey(i**invoices/24))
 	}
 	_, c := start(b, root, devcluster.Options{Nodes: benchNodes, SplitKeys: splits, Wrap: onTwoCores})
-	plan := client.RestorePlan{URL: newURL(root)}
+	plan := client.Restoration{URL: newURL(root)}
 	writeInvoices(b, c, *invoices)
 	for range 101 {
 		var writes []client.Write
@@ -62,9 +61,9 @@ func BenchmarkLiveRestore(b *testing.B) {
 		b.ReportMetric(1e3*time.Since(began).Seconds(), unit+"-ms")
 	}
 	restore := func(name string, spans ...client.Span) {
-		plan.Spans = spans
-		timed(name+"-preview", func() { must(c.PreviewRestore(ctx, plan))(b) })
-		timed(name, func() { must(c.RestoreSpans(ctx, plan))(b) })
+		fix := client.FixPlan{Spans: spans, Restore: &plan}
+		timed(name+"-preview", func() { must(c.Fixes().Preview(ctx, fix))(b).Close() })
+		timed(name, func() { must(c.Fixes().Run(ctx, fix))(b) })
 		if left := must(c.DiffSummary(ctx, spans, plan.At, client.AsOfNow))(b).Total.Keys(); left > 0 {
 			b.Fatalf("%s: %d keys are not as in the backup", name, left)
 		}
@@ -76,12 +75,5 @@ func BenchmarkLiveRestore(b *testing.B) {
 		scattered = append(scattered, client.Key(invoiceKey(rand.IntN(*invoices))))
 	}
 	restore("scattered", scattered...)
-	plan.Spans = []client.Span{client.All()}
-	timed("refusal", func() {
-		if _, err := c.RestoreSpans(ctx, plan); !errors.Is(err, client.ErrNeedsParts) {
-			b.Fatalf("restoring everything at once ended in %v", err)
-		}
-	})
-	plan.InParts = true
 	restore("all", client.All())
 }

@@ -60,15 +60,14 @@ func (r *runner) damageAndRestore(ctx context.Context, number int) error {
 			_, _ = r.damage(racing, random, 1) // the restore must be right whichever of these commit
 		}
 	}()
-	var done client.RestoredSpans
+	var done client.Rewind
+	token := client.NewToken()
 	err = persist(ctx, func() (err error) {
-		if done, err = r.admin.RestoreSpans(ctx, plan); done.ID != "" {
-			plan.Resume = done.ID
-		}
+		done, err = r.admin.Fixes().Run(ctx, client.FixPlan{Spans: restorable, Restore: &plan, At: pin.At, Token: token})
 		return err
 	})
 	if stop(); err == nil {
-		err = persist(ctx, func() error { return r.checkRestored(ctx, done, pin.At, want) })
+		err = persist(ctx, func() error { return r.checkRestored(ctx, done, want) })
 	}
 	_ = r.admin.Unpin(ctx, pin.Name) // or else it expires
 	return err
@@ -89,8 +88,8 @@ func (r *runner) damage(ctx context.Context, random *rand.Rand, keys int) (clien
 }
 
 // backedUpMoment writes the keys, and returns their rows and a plan to restore those once the backups have them.
-func (r *runner) backedUpMoment(ctx context.Context, random *rand.Rand) (plan client.RestorePlan, rows map[string]string, err error) {
-	plan = client.RestorePlan{URL: r.backupURL, Spans: restorable}
+func (r *runner) backedUpMoment(ctx context.Context, random *rand.Rand) (plan client.Restoration, rows map[string]string, err error) {
+	plan = client.Restoration{URL: r.backupURL}
 	err = persist(ctx, func() (err error) {
 		if rows == nil {
 			if plan.At, err = r.damage(ctx, random, restorableKeys/2); err == nil {
@@ -123,19 +122,18 @@ func (r *runner) restorableRows(ctx context.Context, at client.Timestamp) (map[s
 	return rows, nil
 }
 
-// checkRestored wants the backup's rows as of the restore's timestamp, and as of any commit that an interrupted try made.
-func (r *runner) checkRestored(ctx context.Context, done client.RestoredSpans, since client.Timestamp, want map[string]string) error {
-	commits, err := r.admin.Transactions(ctx, restorable, client.TransactionQuery{From: since, Filter: client.Filter{Tags: []string{done.Tag()}}}).Collect()
-	if err != nil {
+// checkRestored wants the backup's rows as of the restore's timestamp, and none of its versions just before.
+func (r *runner) checkRestored(ctx context.Context, done client.Rewind, want map[string]string) error {
+	if got, err := r.restorableRows(ctx, done.At); err != nil {
 		return err
-	} else if done.Keys() > 0 && len(commits) == 0 {
-		return fmt.Errorf("no transaction has the tag of %+v", done)
+	} else if !maps.Equal(got, want) {
+		return fmt.Errorf("%s left %v as of %d, and the backup's moment %d had %v", done.Tag(), got, done.At, done.Fix.Plan.Restore.At, want)
 	}
-	for _, commit := range append(commits, client.Transaction{At: done.At}) {
-		if got, err := r.restorableRows(ctx, commit.At); err != nil {
+	for row, err := range r.admin.Scan(ctx, restorable, client.ScanOptions{At: done.At - 1}).All() {
+		if err != nil {
 			return err
-		} else if !maps.Equal(got, want) {
-			return fmt.Errorf("%s left %v as of %d, and the backup's moment %d had %v", done.Tag(), got, commit.At, done.AsOf, want)
+		} else if row.Tag == done.Tag() {
+			return fmt.Errorf("%s wrote %s before its timestamp", done.Tag(), row.Key)
 		}
 	}
 	return nil

@@ -95,7 +95,7 @@ func refusesBareTimestamp(t *testing.T, db *client.Client, backups string, saved
 			t.Errorf("a feed across the restore gave a watermark that cannot be read: %v", err)
 		}
 	}
-	if _, err := db.RestoreSpans(ctx, client.RestorePlan{URL: backups, Spans: accounts, At: lost}); !errors.Is(err, client.ErrConflict) {
+	if _, err := db.Fixes().Run(ctx, client.FixPlan{Spans: accounts, Restore: &client.Restoration{URL: backups, At: lost}}); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("a restore as of the old cluster's timestamp ended in %v", err)
 	}
 }

@@ -56,7 +56,7 @@ func init() {
 		{name: "backup: chains expire by a clock that has jumped", scenario: "TestClockStepDeletesNoBackup", edits: []edit{
 			{"cluster/backup.expiresBefore", "min(at, paced)", "max(at, paced)"},
 		}},
-		{name: "backup: a chain expires while a restore holds it", scenario: "TestInterruptedRestoreHoldsItsBackupsUntilItHasFinished", edits: []edit{
+		{name: "backup: a chain expires while a restore holds it", scenario: "TestPreviewHoldsItsBackupsUntilTheyAreReleased", edits: []edit{
 			{"cluster/backup.unheldBefore", "len(holds) > 0", "false"},
 		}},
 		{name: "backup: a sweep deletes another job's files", scenario: "TestBackupLeavesTheFilesOfAnotherJob", edits: []edit{

@@ -1,34 +1,19 @@
 package main
 
 func init() {
-	const storm, busy, erasure = "TestLiveRestoresInAStorm", "TestLiveRestoreIsNotStarved", "TestLiveRestoreMeetsAnErasure"
+	const storm, busy, later = "TestLiveRestoresInAStorm", "TestLiveRestoreIsNotStarved", "TestLiveRestoreKeepsWhatCameAfterTheDamage"
 	faults = append(faults, []fault{
-		{name: "live restore: a patch has no condition", scenario: busy, edits: []edit{
-			{"../client.commitPart", "If: unchanged,", "If: unchanged[:0],"},
+		{name: "live restore: it watches only the keys that differ", scenario: storm, edits: []edit{
+			{"cluster/fix.noteConcerned", " || w.Backup != nil", ""},
 		}},
-		{name: "live restore: a replacement deletes nothing", scenario: busy, edits: []edit{
-			{"../client.replacement", "needsDelete(span, left)", "len(p.rows) == 0"},
+		{name: "live restore: it overwrites what came after the damage", scenario: busy, edits: []edit{
+			{"cluster/fix.compare", "d.held = d.now.Last", "d.held = nil"},
 		}},
-		{name: "live restore: an erasure during it is not looked up", scenario: erasure, edits: []edit{
-			{"../client.restorePart", "errors.Is(err, ErrErased)", "false"},
+		{name: "live restore: it asks only the ranges what came after the damage", scenario: later, edits: []edit{
+			{"cluster/fix.newSource", "r.Until < s.To", "false"},
 		}},
-		{name: "live restore: too much goes in parts unasked", scenario: "TestLiveRestoreGoesInPartsOnlyIfToldTo", edits: []edit{
-			{"../client.restorePart", "!r.plan.InParts", "false"},
-		}},
-		{name: "live restore: it resumes from the start", scenario: "TestLiveRestoreResumesAfterItsLastPart", edits: []edit{
-			{"../client.resume", "Start: was.Next", ""},
-		}},
-		{name: "live restore: it resumes what was taken back", scenario: "TestLiveRestoreIsNotResumedAfterAnyTakeBack", edits: []edit{
-			{"../client.checkFinishedParts", `blamed != ""`, "false"},
-		}},
-		{name: "live restore: a take-back while it runs is missed", scenario: "TestLiveRestoreNoticesATakeBackWhileItRuns", edits: []edit{
-			{"../client.disturbedSince", "keys.Common(spans, own)", "keys.Common(nil, own)"},
-		}},
-		{name: "live restore: it resumes what a recovery lost", unit: "TestLiveRestoreIsNotResumedAfterARecoveryOfItsKeys", unitIn: "cluster/node", edits: []edit{
-			{"../client.disturbedSince", "recoveries[n-1].At > since", "false"},
-		}},
-		{name: "live restore: its counts come from its record", scenario: "TestLiveRestoreCountsPartsThatItDidNotRecord", edits: []edit{
-			{"../client.countOtherCalls", "by.Tag == r.result.Tag()", "false"},
+		{name: "live restore: a span delete in the backups is no change", scenario: later, edits: []edit{
+			{"cluster/backup.readLater", "p.end, p.deleted", "p.end, nil"},
 		}},
 		{name: "live restore: the oldest version of a key counts", scenario: storm, edits: []edit{
 			{"cluster/backup.merge", "cmp.Compare(b.at, a.at)", "cmp.Compare(a.at, b.at)"},

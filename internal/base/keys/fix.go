@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 const (
@@ -37,6 +38,8 @@ func checkFixPreview(p *pb.PreviewRewind) error {
 		return nil
 	case p.GetTransactions() != nil || p.GetSearch() != nil:
 		return invalid("the preview of a fix lists keys, and not transactions")
+	case p.GetView() != nil && p.Fix.GetRestore() != nil:
+		return invalid("the data cannot be read as a restore would leave it; list its changes instead")
 	case p.At < p.Fix.At:
 		return invalid("a fix cannot be previewed as of a time before its snapshot")
 	}
@@ -67,8 +70,33 @@ func CheckFix(f *pb.Fix, to int64, rule *pb.Rule) error {
 			return invalid("a draft names its own transactions, so it takes no filter")
 		}
 		return checkDraft(source.Draft)
+	case *pb.Fix_Restore:
+		if rule.Selective() || rule.GetDependents() != pb.Rule_KEEP {
+			return invalid("a restore takes no filter")
+		}
+		return checkRestore(source.Restore, to)
 	}
-	return invalid("a fix needs something to revert, fields to set, or a draft")
+	return invalid("a fix needs something to revert, fields to set, a draft, or a backup")
+}
+
+func checkRestore(r *pb.FixRestore, to int64) error {
+	switch {
+	case r.GetAt() <= 0:
+		return invalid("a restore needs the backup's moment")
+	case r.Until != 0 && (r.Until < r.At || r.Until > to):
+		return invalid("the damage must have ended after the moment to restore, and by the fix's time")
+	}
+	return CheckBackupURL(r.Url)
+}
+
+const maxBackupURL = 1000
+
+// CheckBackupURL refuses what cannot be a backup's URL.
+func CheckBackupURL(url string) error {
+	if url == "" || len(url) > maxBackupURL || !text.Printable([]byte(url)) {
+		return invalid("a backup's URL must be printable text of 1 to %d bytes", maxBackupURL)
+	}
+	return nil
 }
 
 func checkSet(s *pb.FixSet, at int64) error {
@@ -144,6 +172,8 @@ func CheckFixWork(w *pb.FixWork) error {
 		return len(g.GetWrites()) == 0 || len(g.Transactions) == 0 || !TransactionSet(g.Transactions).Valid()
 	}) {
 		return invalid("a group of the fix has no keys, or malformed ids")
+	} else if w.GetQuery().GetFix().GetRestore() != nil && w.Backup == nil {
+		return invalid("a part of a restore needs its files")
 	} else if w.At <= 0 || w.Stage != nil && (w.Stage.Fix == nil || w.Query.GetFix().GetJob() == 0) {
 		return invalid("a part of a fix needs its timestamp, and only a fix that has started can stage it")
 	}

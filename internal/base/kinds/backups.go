@@ -3,8 +3,8 @@ package kinds
 import (
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 // Backups and restores.
@@ -21,7 +21,7 @@ func init() {
 	})
 	define[pb.Request_InspectBackup](Kind{
 		Sender: Operators, Service: AnyNode, Effect: noEffect, Duration: always(Long),
-		Check: func(req *pb.Request) error { return checkBackupURL(req.GetInspectBackup().GetUrl()) },
+		Check: func(req *pb.Request) error { return keys.CheckBackupURL(req.GetInspectBackup().GetUrl()) },
 	})
 	define[pb.Request_Restore](Kind{
 		Sender: Operators, Service: AnyNode, Effect: change,
@@ -29,27 +29,19 @@ func init() {
 			if r := req.GetRestore(); r.GetInit() == nil || r.At < 0 {
 				return require(req, false)
 			}
-			return checkBackupURL(req.GetRestore().Url)
+			return keys.CheckBackupURL(req.GetRestore().Url)
 		},
 	})
 }
 
 const (
-	maxBackupURL = 1000
 	// A backup's periods, and how long it is kept, are between these.
 	shortestBackupPeriod, longestBackupPeriod = time.Second, 100 * 365 * 24 * time.Hour
 )
 
-func checkBackupURL(url string) error {
-	if url == "" || len(url) > maxBackupURL || !text.Printable([]byte(url)) {
-		return pb.Errorf(pb.Code_INVALID, "a backup's URL must be printable text of 1 to %d bytes", maxBackupURL)
-	}
-	return nil
-}
-
 func checkSetBackup(req *pb.Request) error {
 	set := req.GetSetBackup()
-	if err := checkBackupURL(set.GetUrl()); err != nil {
+	if err := keys.CheckBackupURL(set.GetUrl()); err != nil {
 		return err
 	}
 	for _, micros := range []int64{set.Every, set.FullEvery, set.Keep} {

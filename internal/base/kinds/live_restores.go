@@ -16,7 +16,7 @@ func init() {
 		Sender: Operators, Service: Member, Effect: noEffect, Duration: always(Long),
 		Check: func(req *pb.Request) error {
 			f := req.GetFindBackup()
-			return cmp.Or(checkBackupURL(f.GetUrl()), keys.CheckSpans(f.GetSpans()), require(req, f.GetAt() >= 0))
+			return cmp.Or(keys.CheckBackupURL(f.GetUrl()), keys.CheckSpans(f.GetSpans()), require(req, f.GetAt() >= 0))
 		},
 	})
 	define[pb.Request_ReadBackup](Kind{
@@ -24,14 +24,14 @@ func init() {
 		Check: func(req *pb.Request) error {
 			r := req.GetReadBackup()
 			whole := r.GetAt() > 0 && !slices.ContainsFunc(r.Files, func(f *pb.BackupFile) bool { return f.GetSpan() == nil || !fs.ValidPath(f.Name) })
-			return cmp.Or(checkBackupURL(r.GetUrl()), keys.CheckSpans(r.GetSpans()), require(req, whole))
+			return cmp.Or(keys.CheckBackupURL(r.GetUrl()), keys.CheckSpans(r.GetSpans()), require(req, whole))
 		},
 	})
 	define[pb.Request_RecordRestore](Kind{
 		Sender: Operators, Service: Member, Effect: recordChange,
 		Check: func(req *pb.Request) error {
 			r := req.GetRecordRestore().GetRestore()
-			return cmp.Or(checkRestoreID(r.GetId()), checkBackupURL(r.GetUrl()), keys.CheckBound(r.GetNext()), keys.CheckBound(r.GetSpansDigest()))
+			return cmp.Or(checkRestoreID(r.GetId()), keys.CheckBackupURL(r.GetUrl()), keys.CheckBound(r.GetNext()), keys.CheckBound(r.GetSpansDigest()))
 		},
 	})
 	define[pb.Request_GetLiveRestore](Kind{

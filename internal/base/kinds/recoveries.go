@@ -3,6 +3,7 @@ package kinds
 import (
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -11,7 +12,7 @@ import (
 func init() {
 	define[pb.Request_Recover](Kind{Sender: Operators, Service: Member, Effect: effectOfRecover, Duration: always(Long), Check: func(req *pb.Request) error {
 		if url := req.GetRecover().GetBackup(); url != "" {
-			return checkBackupURL(url)
+			return keys.CheckBackupURL(url)
 		}
 		return require(req, req.GetRecover() != nil)
 	}})
@@ -30,7 +31,7 @@ func effectOfRecover(req *pb.Request) Effect {
 func checkConfirmRecovery(req *pb.Request) error {
 	c := req.GetConfirmRecovery()
 	for _, url := range c.GetUrls() {
-		if err := checkBackupURL(url); err != nil {
+		if err := keys.CheckBackupURL(url); err != nil {
 			return err
 		}
 	}

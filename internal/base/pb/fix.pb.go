@@ -177,7 +177,7 @@ func (x FixClaim_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FixClaim_State.Descriptor instead.
 func (FixClaim_State) EnumDescriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{13, 0}
+	return file_fix_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Fix says where a fix's transactions come from. Its spans, its time and its filter are those of the message that it is in.
@@ -190,6 +190,7 @@ type Fix struct {
 	//	*Fix_Revert
 	//	*Fix_Set
 	//	*Fix_Draft
+	//	*Fix_Restore
 	Source isFix_Source `protobuf_oneof:"source"`
 	// Set once it has started. Its writes have the tag "fix:JOB".
 	Job           uint64 `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
@@ -268,6 +269,15 @@ func (x *Fix) GetDraft() *Draft {
 	return nil
 }
 
+func (x *Fix) GetRestore() *FixRestore {
+	if x != nil {
+		if x, ok := x.Source.(*Fix_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 func (x *Fix) GetJob() uint64 {
 	if x != nil {
 		return x.Job
@@ -291,11 +301,17 @@ type Fix_Draft struct {
 	Draft *Draft `protobuf:"bytes,4,opt,name=draft,proto3,oneof"`
 }
 
+type Fix_Restore struct {
+	Restore *FixRestore `protobuf:"bytes,6,opt,name=restore,proto3,oneof"`
+}
+
 func (*Fix_Revert) isFix_Source() {}
 
 func (*Fix_Set) isFix_Source() {}
 
 func (*Fix_Draft) isFix_Source() {}
+
+func (*Fix_Restore) isFix_Source() {}
 
 // FixRevert takes out of the present values what the chosen transactions changed.
 type FixRevert struct {
@@ -416,6 +432,69 @@ func (x *FixSet) GetOld() int64 {
 	return 0
 }
 
+// FixRestore makes the keys what a backup has for them.
+type FixRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Url   string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// The backup's moment.
+	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// If set, a key that has changed after it stays. The backups say what changed up to the fix's time, and the ranges from then on.
+	Until         int64 `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixRestore) Reset() {
+	*x = FixRestore{}
+	mi := &file_fix_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixRestore) ProtoMessage() {}
+
+func (x *FixRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixRestore.ProtoReflect.Descriptor instead.
+func (*FixRestore) Descriptor() ([]byte, []int) {
+	return file_fix_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FixRestore) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *FixRestore) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *FixRestore) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Draft names an encoded DraftContent that PutDraft has stored.
 type Draft struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -428,7 +507,7 @@ type Draft struct {
 
 func (x *Draft) Reset() {
 	*x = Draft{}
-	mi := &file_fix_proto_msgTypes[3]
+	mi := &file_fix_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +519,7 @@ func (x *Draft) String() string {
 func (*Draft) ProtoMessage() {}
 
 func (x *Draft) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[3]
+	mi := &file_fix_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +532,7 @@ func (x *Draft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draft.ProtoReflect.Descriptor instead.
 func (*Draft) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{3}
+	return file_fix_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Draft) GetDigest() []byte {
@@ -490,7 +569,7 @@ type FixConflict struct {
 
 func (x *FixConflict) Reset() {
 	*x = FixConflict{}
-	mi := &file_fix_proto_msgTypes[4]
+	mi := &file_fix_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +581,7 @@ func (x *FixConflict) String() string {
 func (*FixConflict) ProtoMessage() {}
 
 func (x *FixConflict) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[4]
+	mi := &file_fix_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +594,7 @@ func (x *FixConflict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixConflict.ProtoReflect.Descriptor instead.
 func (*FixConflict) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{4}
+	return file_fix_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FixConflict) GetReason() FixReason {
@@ -570,7 +649,7 @@ func (x *FixConflict) GetDraftTxns() []uint32 {
 // FixAccount counts what a fix would do, or has done.
 type FixAccount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The chosen transactions that it takes back, the rows that it sets, or the draft's transactions that it commits; and those that stay.
+	// The chosen transactions that it takes back, the rows that it sets or restores, or the draft's transactions that it commits; and those that stay.
 	// A revert that may cut counts each write as a transaction.
 	Fixed uint64 `protobuf:"varint,1,opt,name=fixed,proto3" json:"fixed,omitempty"`
 	Kept  uint64 `protobuf:"varint,2,opt,name=kept,proto3" json:"kept,omitempty"`
@@ -592,7 +671,7 @@ type FixAccount struct {
 
 func (x *FixAccount) Reset() {
 	*x = FixAccount{}
-	mi := &file_fix_proto_msgTypes[5]
+	mi := &file_fix_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +683,7 @@ func (x *FixAccount) String() string {
 func (*FixAccount) ProtoMessage() {}
 
 func (x *FixAccount) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[5]
+	mi := &file_fix_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +696,7 @@ func (x *FixAccount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixAccount.ProtoReflect.Descriptor instead.
 func (*FixAccount) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{5}
+	return file_fix_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FixAccount) GetFixed() uint64 {
@@ -700,7 +779,7 @@ type ReasonCount struct {
 
 func (x *ReasonCount) Reset() {
 	*x = ReasonCount{}
-	mi := &file_fix_proto_msgTypes[6]
+	mi := &file_fix_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +791,7 @@ func (x *ReasonCount) String() string {
 func (*ReasonCount) ProtoMessage() {}
 
 func (x *ReasonCount) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[6]
+	mi := &file_fix_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +804,7 @@ func (x *ReasonCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReasonCount.ProtoReflect.Descriptor instead.
 func (*ReasonCount) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{6}
+	return file_fix_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReasonCount) GetReason() FixReason {
@@ -753,7 +832,7 @@ type LaterWriter struct {
 
 func (x *LaterWriter) Reset() {
 	*x = LaterWriter{}
-	mi := &file_fix_proto_msgTypes[7]
+	mi := &file_fix_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +844,7 @@ func (x *LaterWriter) String() string {
 func (*LaterWriter) ProtoMessage() {}
 
 func (x *LaterWriter) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[7]
+	mi := &file_fix_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +857,7 @@ func (x *LaterWriter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaterWriter.ProtoReflect.Descriptor instead.
 func (*LaterWriter) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{7}
+	return file_fix_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LaterWriter) GetTag() string {
@@ -831,7 +910,7 @@ type FixQuery struct {
 
 func (x *FixQuery) Reset() {
 	*x = FixQuery{}
-	mi := &file_fix_proto_msgTypes[8]
+	mi := &file_fix_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +922,7 @@ func (x *FixQuery) String() string {
 func (*FixQuery) ProtoMessage() {}
 
 func (x *FixQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[8]
+	mi := &file_fix_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +935,7 @@ func (x *FixQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixQuery.ProtoReflect.Descriptor instead.
 func (*FixQuery) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{8}
+	return file_fix_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FixQuery) GetFix() *Fix {
@@ -955,14 +1034,16 @@ type ChangesQuery struct {
 	// Lists the keys that exist instead, with only their numbers.
 	All bool `protobuf:"varint,1,opt,name=all,proto3" json:"all,omitempty"`
 	// Sets KeyChange.units and own_units.
-	Units         bool `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
+	Units bool `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
+	// Lists the keys that exist as well, and sets only KeyChange.last, exists and value.
+	Values        bool `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangesQuery) Reset() {
 	*x = ChangesQuery{}
-	mi := &file_fix_proto_msgTypes[9]
+	mi := &file_fix_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1055,7 @@ func (x *ChangesQuery) String() string {
 func (*ChangesQuery) ProtoMessage() {}
 
 func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[9]
+	mi := &file_fix_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1068,7 @@ func (x *ChangesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesQuery.ProtoReflect.Descriptor instead.
 func (*ChangesQuery) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{9}
+	return file_fix_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangesQuery) GetAll() bool {
@@ -1000,6 +1081,13 @@ func (x *ChangesQuery) GetAll() bool {
 func (x *ChangesQuery) GetUnits() bool {
 	if x != nil {
 		return x.Units
+	}
+	return false
+}
+
+func (x *ChangesQuery) GetValues() bool {
+	if x != nil {
+		return x.Values
 	}
 	return false
 }
@@ -1020,13 +1108,15 @@ type KeyChange struct {
 	// For a span, which starts at key.
 	Span          bool   `protobuf:"varint,8,opt,name=span,proto3" json:"span,omitempty"`
 	End           []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
+	Exists        bool   `protobuf:"varint,10,opt,name=exists,proto3" json:"exists,omitempty"`
+	Value         []byte `protobuf:"bytes,11,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_fix_proto_msgTypes[10]
+	mi := &file_fix_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1128,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[10]
+	mi := &file_fix_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1141,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{10}
+	return file_fix_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyChange) GetKey() []byte {
@@ -1117,6 +1207,20 @@ func (x *KeyChange) GetEnd() []byte {
 	return nil
 }
 
+func (x *KeyChange) GetExists() bool {
+	if x != nil {
+		return x.Exists
+	}
+	return false
+}
+
+func (x *KeyChange) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 type Writing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
@@ -1128,7 +1232,7 @@ type Writing struct {
 
 func (x *Writing) Reset() {
 	*x = Writing{}
-	mi := &file_fix_proto_msgTypes[11]
+	mi := &file_fix_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1244,7 @@ func (x *Writing) String() string {
 func (*Writing) ProtoMessage() {}
 
 func (x *Writing) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[11]
+	mi := &file_fix_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1257,7 @@ func (x *Writing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writing.ProtoReflect.Descriptor instead.
 func (*Writing) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{11}
+	return file_fix_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Writing) GetAt() int64 {
@@ -1196,7 +1300,7 @@ type FixKey struct {
 
 func (x *FixKey) Reset() {
 	*x = FixKey{}
-	mi := &file_fix_proto_msgTypes[12]
+	mi := &file_fix_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1312,7 @@ func (x *FixKey) String() string {
 func (*FixKey) ProtoMessage() {}
 
 func (x *FixKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[12]
+	mi := &file_fix_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1325,7 @@ func (x *FixKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixKey.ProtoReflect.Descriptor instead.
 func (*FixKey) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{12}
+	return file_fix_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FixKey) GetKey() []byte {
@@ -1289,7 +1393,7 @@ type FixClaim struct {
 
 func (x *FixClaim) Reset() {
 	*x = FixClaim{}
-	mi := &file_fix_proto_msgTypes[13]
+	mi := &file_fix_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1405,7 @@ func (x *FixClaim) String() string {
 func (*FixClaim) ProtoMessage() {}
 
 func (x *FixClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_proto_msgTypes[13]
+	mi := &file_fix_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1418,7 @@ func (x *FixClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixClaim.ProtoReflect.Descriptor instead.
 func (*FixClaim) Descriptor() ([]byte, []int) {
-	return file_fix_proto_rawDescGZIP(), []int{13}
+	return file_fix_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FixClaim) GetState() FixClaim_State {
@@ -1371,12 +1475,13 @@ var File_fix_proto protoreflect.FileDescriptor
 const file_fix_proto_rawDesc = "" +
 	"\n" +
 	"\tfix.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\n" +
-	"rule.proto\"\xa9\x01\n" +
+	"rule.proto\"\xd9\x01\n" +
 	"\x03Fix\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12+\n" +
 	"\x06revert\x18\x02 \x01(\v2\x11.ebb.v1.FixRevertH\x00R\x06revert\x12\"\n" +
 	"\x03set\x18\x03 \x01(\v2\x0e.ebb.v1.FixSetH\x00R\x03set\x12%\n" +
-	"\x05draft\x18\x04 \x01(\v2\r.ebb.v1.DraftH\x00R\x05draft\x12\x10\n" +
+	"\x05draft\x18\x04 \x01(\v2\r.ebb.v1.DraftH\x00R\x05draft\x12.\n" +
+	"\arestore\x18\x06 \x01(\v2\x12.ebb.v1.FixRestoreH\x00R\arestore\x12\x10\n" +
 	"\x03job\x18\x05 \x01(\x04R\x03jobB\b\n" +
 	"\x06source\"?\n" +
 	"\tFixRevert\x12\x16\n" +
@@ -1385,7 +1490,12 @@ const file_fix_proto_rawDesc = "" +
 	"\x06FixSet\x12\x14\n" +
 	"\x05where\x18\x01 \x01(\tR\x05where\x12 \n" +
 	"\vassignments\x18\x02 \x03(\tR\vassignments\x12\x10\n" +
-	"\x03old\x18\x03 \x01(\x03R\x03old\"5\n" +
+	"\x03old\x18\x03 \x01(\x03R\x03old\"D\n" +
+	"\n" +
+	"FixRestore\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"5\n" +
 	"\x05Draft\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xc6\x01\n" +
@@ -1434,10 +1544,11 @@ const file_fix_proto_rawDesc = "" +
 	"exceptions\x18\v \x01(\v2\x17.ebb.v1.TransactionListR\n" +
 	"exceptions\x12\x16\n" +
 	"\x06fenced\x18\f \x01(\bR\x06fenced\x12.\n" +
-	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"6\n" +
+	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"N\n" +
 	"\fChangesQuery\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x14\n" +
-	"\x05units\x18\x02 \x01(\bR\x05units\"\xf4\x01\n" +
+	"\x05units\x18\x02 \x01(\bR\x05units\x12\x16\n" +
+	"\x06values\x18\x03 \x01(\bR\x06values\"\xa2\x02\n" +
 	"\tKeyChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x04last\x18\x02 \x01(\v2\x0f.ebb.v1.WritingR\x04last\x12+\n" +
@@ -1447,7 +1558,10 @@ const file_fix_proto_rawDesc = "" +
 	"\x05units\x18\x06 \x03(\x06R\x05units\x12\x1b\n" +
 	"\town_units\x18\a \x03(\x06R\bownUnits\x12\x12\n" +
 	"\x04span\x18\b \x01(\bR\x04span\x12\x10\n" +
-	"\x03end\x18\t \x01(\fR\x03end\"?\n" +
+	"\x03end\x18\t \x01(\fR\x03end\x12\x16\n" +
+	"\x06exists\x18\n" +
+	" \x01(\bR\x06exists\x12\x14\n" +
+	"\x05value\x18\v \x01(\fR\x05value\"?\n" +
 	"\aWriting\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -1507,51 +1621,53 @@ func file_fix_proto_rawDescGZIP() []byte {
 }
 
 var file_fix_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fix_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fix_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fix_proto_goTypes = []any{
 	(FixReason)(0),          // 0: ebb.v1.FixReason
 	(FixClaim_State)(0),     // 1: ebb.v1.FixClaim.State
 	(*Fix)(nil),             // 2: ebb.v1.Fix
 	(*FixRevert)(nil),       // 3: ebb.v1.FixRevert
 	(*FixSet)(nil),          // 4: ebb.v1.FixSet
-	(*Draft)(nil),           // 5: ebb.v1.Draft
-	(*FixConflict)(nil),     // 6: ebb.v1.FixConflict
-	(*FixAccount)(nil),      // 7: ebb.v1.FixAccount
-	(*ReasonCount)(nil),     // 8: ebb.v1.ReasonCount
-	(*LaterWriter)(nil),     // 9: ebb.v1.LaterWriter
-	(*FixQuery)(nil),        // 10: ebb.v1.FixQuery
-	(*ChangesQuery)(nil),    // 11: ebb.v1.ChangesQuery
-	(*KeyChange)(nil),       // 12: ebb.v1.KeyChange
-	(*Writing)(nil),         // 13: ebb.v1.Writing
-	(*FixKey)(nil),          // 14: ebb.v1.FixKey
-	(*FixClaim)(nil),        // 15: ebb.v1.FixClaim
-	(*Rule)(nil),            // 16: ebb.v1.Rule
-	(*TransactionList)(nil), // 17: ebb.v1.TransactionList
+	(*FixRestore)(nil),      // 5: ebb.v1.FixRestore
+	(*Draft)(nil),           // 6: ebb.v1.Draft
+	(*FixConflict)(nil),     // 7: ebb.v1.FixConflict
+	(*FixAccount)(nil),      // 8: ebb.v1.FixAccount
+	(*ReasonCount)(nil),     // 9: ebb.v1.ReasonCount
+	(*LaterWriter)(nil),     // 10: ebb.v1.LaterWriter
+	(*FixQuery)(nil),        // 11: ebb.v1.FixQuery
+	(*ChangesQuery)(nil),    // 12: ebb.v1.ChangesQuery
+	(*KeyChange)(nil),       // 13: ebb.v1.KeyChange
+	(*Writing)(nil),         // 14: ebb.v1.Writing
+	(*FixKey)(nil),          // 15: ebb.v1.FixKey
+	(*FixClaim)(nil),        // 16: ebb.v1.FixClaim
+	(*Rule)(nil),            // 17: ebb.v1.Rule
+	(*TransactionList)(nil), // 18: ebb.v1.TransactionList
 }
 var file_fix_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Fix.revert:type_name -> ebb.v1.FixRevert
 	4,  // 1: ebb.v1.Fix.set:type_name -> ebb.v1.FixSet
-	5,  // 2: ebb.v1.Fix.draft:type_name -> ebb.v1.Draft
-	0,  // 3: ebb.v1.FixConflict.reason:type_name -> ebb.v1.FixReason
-	8,  // 4: ebb.v1.FixAccount.reasons:type_name -> ebb.v1.ReasonCount
-	6,  // 5: ebb.v1.FixAccount.conflicts:type_name -> ebb.v1.FixConflict
-	9,  // 6: ebb.v1.FixAccount.later_writers:type_name -> ebb.v1.LaterWriter
-	0,  // 7: ebb.v1.ReasonCount.reason:type_name -> ebb.v1.FixReason
-	2,  // 8: ebb.v1.FixQuery.fix:type_name -> ebb.v1.Fix
-	16, // 9: ebb.v1.FixQuery.rule:type_name -> ebb.v1.Rule
-	17, // 10: ebb.v1.FixQuery.exceptions:type_name -> ebb.v1.TransactionList
-	11, // 11: ebb.v1.FixQuery.changes:type_name -> ebb.v1.ChangesQuery
-	13, // 12: ebb.v1.KeyChange.last:type_name -> ebb.v1.Writing
-	13, // 13: ebb.v1.KeyChange.replaced:type_name -> ebb.v1.Writing
-	15, // 14: ebb.v1.FixKey.claims:type_name -> ebb.v1.FixClaim
-	9,  // 15: ebb.v1.FixKey.later_writers:type_name -> ebb.v1.LaterWriter
-	1,  // 16: ebb.v1.FixClaim.state:type_name -> ebb.v1.FixClaim.State
-	6,  // 17: ebb.v1.FixClaim.why:type_name -> ebb.v1.FixConflict
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	6,  // 2: ebb.v1.Fix.draft:type_name -> ebb.v1.Draft
+	5,  // 3: ebb.v1.Fix.restore:type_name -> ebb.v1.FixRestore
+	0,  // 4: ebb.v1.FixConflict.reason:type_name -> ebb.v1.FixReason
+	9,  // 5: ebb.v1.FixAccount.reasons:type_name -> ebb.v1.ReasonCount
+	7,  // 6: ebb.v1.FixAccount.conflicts:type_name -> ebb.v1.FixConflict
+	10, // 7: ebb.v1.FixAccount.later_writers:type_name -> ebb.v1.LaterWriter
+	0,  // 8: ebb.v1.ReasonCount.reason:type_name -> ebb.v1.FixReason
+	2,  // 9: ebb.v1.FixQuery.fix:type_name -> ebb.v1.Fix
+	17, // 10: ebb.v1.FixQuery.rule:type_name -> ebb.v1.Rule
+	18, // 11: ebb.v1.FixQuery.exceptions:type_name -> ebb.v1.TransactionList
+	12, // 12: ebb.v1.FixQuery.changes:type_name -> ebb.v1.ChangesQuery
+	14, // 13: ebb.v1.KeyChange.last:type_name -> ebb.v1.Writing
+	14, // 14: ebb.v1.KeyChange.replaced:type_name -> ebb.v1.Writing
+	16, // 15: ebb.v1.FixKey.claims:type_name -> ebb.v1.FixClaim
+	10, // 16: ebb.v1.FixKey.later_writers:type_name -> ebb.v1.LaterWriter
+	1,  // 17: ebb.v1.FixClaim.state:type_name -> ebb.v1.FixClaim.State
+	7,  // 18: ebb.v1.FixClaim.why:type_name -> ebb.v1.FixConflict
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fix_proto_init() }
@@ -1565,6 +1681,7 @@ func file_fix_proto_init() {
 		(*Fix_Revert)(nil),
 		(*Fix_Set)(nil),
 		(*Fix_Draft)(nil),
+		(*Fix_Restore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1572,7 +1689,7 @@ func file_fix_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fix_proto_rawDesc), len(file_fix_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,6 +32,13 @@ func (m *Fix) decode(data []byte, borrow bool) error {
 				m.Source = v
 			}
 			d.check(orNew(&v.Draft).decode(d.delimited(), borrow))
+		case 6:
+			v, ok := m.Source.(*Fix_Restore)
+			if !ok {
+				v = new(Fix_Restore)
+				m.Source = v
+			}
+			d.check(orNew(&v.Restore).decode(d.delimited(), borrow))
 		case 5:
 			m.Job = d.varint()
 		default:
@@ -70,6 +77,25 @@ func (m *FixSet) decode(data []byte, borrow bool) error {
 			m.Assignments = append(m.Assignments, d.string())
 		case 3:
 			m.Old = int64(d.varint())
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixRestore) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixRestore) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixRestore) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Url = d.string()
+		case 2:
+			m.At = int64(d.varint())
+		case 3:
+			m.Until = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -241,6 +267,8 @@ func (m *ChangesQuery) decode(data []byte, borrow bool) error {
 			m.All = d.varint() != 0
 		case 2:
 			m.Units = d.varint() != 0
+		case 3:
+			m.Values = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -276,6 +304,10 @@ func (m *KeyChange) decode(data []byte, borrow bool) error {
 			m.Span = d.varint() != 0
 		case 9:
 			m.End = d.bytes()
+		case 10:
+			m.Exists = d.varint() != 0
+		case 11:
+			m.Value = d.bytes()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -66,6 +66,15 @@ func (m *Fix_Draft) CloneVT() isFix_Source {
 	return r
 }
 
+func (m *Fix_Restore) CloneVT() isFix_Source {
+	if m == nil {
+		return (*Fix_Restore)(nil)
+	}
+	r := new(Fix_Restore)
+	r.Restore = m.Restore.CloneVT()
+	return r
+}
+
 func (m *FixRevert) CloneVT() *FixRevert {
 	if m == nil {
 		return (*FixRevert)(nil)
@@ -112,6 +121,25 @@ func (m *FixSet) CloneVT() *FixSet {
 }
 
 func (m *FixSet) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *FixRestore) CloneVT() *FixRestore {
+	if m == nil {
+		return (*FixRestore)(nil)
+	}
+	r := new(FixRestore)
+	r.Url = m.Url
+	r.At = m.At
+	r.Until = m.Until
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *FixRestore) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -289,6 +317,7 @@ func (m *ChangesQuery) CloneVT() *ChangesQuery {
 	r := new(ChangesQuery)
 	r.All = m.All
 	r.Units = m.Units
+	r.Values = m.Values
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -310,6 +339,7 @@ func (m *KeyChange) CloneVT() *KeyChange {
 	r.Number = m.Number
 	r.Text = m.Text
 	r.Span = m.Span
+	r.Exists = m.Exists
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -329,6 +359,11 @@ func (m *KeyChange) CloneVT() *KeyChange {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.End = tmpBytes
+	}
+	if rhs := m.Value; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Value = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -539,6 +574,25 @@ func (m *Fix_Draft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Fix_Restore) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Fix_Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Restore != nil {
+		size, err := m.Restore.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
+	return len(dAtA) - i, nil
+}
 func (m *FixRevert) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -638,6 +692,56 @@ func (m *FixSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Where)
 		copy(dAtA[i:], m.Where)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Where)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *FixRestore) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *FixRestore) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *FixRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Until != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Until))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.At != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.At))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Url) > 0 {
+		i -= len(m.Url)
+		copy(dAtA[i:], m.Url)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Url)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1159,6 +1263,16 @@ func (m *ChangesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Values {
+		i--
+		if m.Values {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Units {
 		i--
 		if m.Units {
@@ -1211,6 +1325,23 @@ func (m *KeyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Value) > 0 {
+		i -= len(m.Value)
+		copy(dAtA[i:], m.Value)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Value)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.Exists {
+		i--
+		if m.Exists {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.End) > 0 {
 		i -= len(m.End)
@@ -1584,6 +1715,18 @@ func (m *Fix_Draft) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Fix_Restore) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Restore != nil {
+		l = m.Restore.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *FixRevert) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1624,6 +1767,26 @@ func (m *FixSet) SizeVT() (n int) {
 	}
 	if m.Old != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Old))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *FixRestore) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Url)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.At != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.At))
+	}
+	if m.Until != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Until))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1837,6 +2000,9 @@ func (m *ChangesQuery) SizeVT() (n int) {
 	if m.Units {
 		n += 2
 	}
+	if m.Values {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1875,6 +2041,13 @@ func (m *KeyChange) SizeVT() (n int) {
 		n += 2
 	}
 	l = len(m.End)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Exists {
+		n += 2
+	}
+	l = len(m.Value)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}

@@ -313,7 +313,9 @@ type FixWork struct {
 	Since   int64    `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
 	Changed [][]byte `protobuf:"bytes,8,rep,name=changed,proto3" json:"changed,omitempty"`
 	// The groups have only some of their puts. Those are staged as they are now, unless the group is no longer as it was planned.
-	Refresh       bool `protobuf:"varint,9,opt,name=refresh,proto3" json:"refresh,omitempty"`
+	Refresh bool `protobuf:"varint,9,opt,name=refresh,proto3" json:"refresh,omitempty"`
+	// For a restore: the files that hold the spans.
+	Backup        *FoundBackup `protobuf:"bytes,10,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,13 @@ func (x *FixWork) GetRefresh() bool {
 		return x.Refresh
 	}
 	return false
+}
+
+func (x *FixWork) GetBackup() *FoundBackup {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
 }
 
 // FixGroup is transactions that can only be taken back together. The fix does that by one transaction of its own.
@@ -595,7 +604,7 @@ var File_fix_work_proto protoreflect.FileDescriptor
 const file_fix_work_proto_rawDesc = "" +
 	"\n" +
 	"\x0efix_work.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\tfix.proto\x1a\frepair.proto\"D\n" +
+	"data.proto\x1a\tfix.proto\x1a\x12live_restore.proto\x1a\frepair.proto\"D\n" +
 	"\fDraftContent\x124\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x10.ebb.v1.DraftTxnR\ftransactions\"\x94\x01\n" +
 	"\bDraftTxn\x12\x17\n" +
@@ -615,7 +624,7 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x14\n" +
-	"\x05begun\x18\b \x01(\x03R\x05begun\"\x92\x02\n" +
+	"\x05begun\x18\b \x01(\x03R\x05begun\"\xbf\x02\n" +
 	"\aFixWork\x12&\n" +
 	"\x05query\x18\x01 \x01(\v2\x10.ebb.v1.FixQueryR\x05query\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
@@ -625,7 +634,9 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x06groups\x18\x06 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\x12\x14\n" +
 	"\x05since\x18\a \x01(\x03R\x05since\x12\x18\n" +
 	"\achanged\x18\b \x03(\fR\achanged\x12\x18\n" +
-	"\arefresh\x18\t \x01(\bR\arefresh\"r\n" +
+	"\arefresh\x18\t \x01(\bR\arefresh\x12+\n" +
+	"\x06backup\x18\n" +
+	" \x01(\v2\x13.ebb.v1.FoundBackupR\x06backup\"r\n" +
 	"\bFixGroup\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x16\n" +
@@ -669,8 +680,9 @@ var file_fix_work_proto_goTypes = []any{
 	(*Draft)(nil),        // 9: ebb.v1.Draft
 	(*FixQuery)(nil),     // 10: ebb.v1.FixQuery
 	(*Stage)(nil),        // 11: ebb.v1.Stage
-	(*FixAccount)(nil),   // 12: ebb.v1.FixAccount
-	(*FixKey)(nil),       // 13: ebb.v1.FixKey
+	(*FoundBackup)(nil),  // 12: ebb.v1.FoundBackup
+	(*FixAccount)(nil),   // 13: ebb.v1.FixAccount
+	(*FixKey)(nil),       // 14: ebb.v1.FixKey
 }
 var file_fix_work_proto_depIdxs = []int32{
 	1,  // 0: ebb.v1.DraftContent.transactions:type_name -> ebb.v1.DraftTxn
@@ -683,15 +695,16 @@ var file_fix_work_proto_depIdxs = []int32{
 	11, // 7: ebb.v1.FixWork.stage:type_name -> ebb.v1.Stage
 	7,  // 8: ebb.v1.FixWork.spans:type_name -> ebb.v1.Span
 	5,  // 9: ebb.v1.FixWork.groups:type_name -> ebb.v1.FixGroup
-	12, // 10: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
-	13, // 11: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
-	5,  // 12: ebb.v1.FixResult.groups:type_name -> ebb.v1.FixGroup
-	7,  // 13: ebb.v1.FixResult.concerned:type_name -> ebb.v1.Span
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 10: ebb.v1.FixWork.backup:type_name -> ebb.v1.FoundBackup
+	13, // 11: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
+	14, // 12: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
+	5,  // 13: ebb.v1.FixResult.groups:type_name -> ebb.v1.FixGroup
+	7,  // 14: ebb.v1.FixResult.concerned:type_name -> ebb.v1.Span
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fix_work_proto_init() }
@@ -701,6 +714,7 @@ func file_fix_work_proto_init() {
 	}
 	file_data_proto_init()
 	file_fix_proto_init()
+	file_live_restore_proto_init()
 	file_repair_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

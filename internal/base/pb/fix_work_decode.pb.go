@@ -109,6 +109,8 @@ func (m *FixWork) decode(data []byte, borrow bool) error {
 			m.Changed = append(m.Changed, d.bytes())
 		case 9:
 			m.Refresh = d.varint() != 0
+		case 10:
+			d.check(orNew(&m.Backup).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -144,6 +144,7 @@ func (m *FixWork) CloneVT() *FixWork {
 	r.User = m.User
 	r.Since = m.Since
 	r.Refresh = m.Refresh
+	r.Backup = m.Backup.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -545,6 +546,16 @@ func (m *FixWork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Backup != nil {
+		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Refresh {
 		i--
 		if m.Refresh {
@@ -942,6 +953,10 @@ func (m *FixWork) SizeVT() (n int) {
 	}
 	if m.Refresh {
 		n += 2
+	}
+	if m.Backup != nil {
+		l = m.Backup.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

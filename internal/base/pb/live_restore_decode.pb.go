@@ -19,6 +19,27 @@ func (m *FindBackup) decode(data []byte, borrow bool) error {
 			m.ByDate = d.varint() != 0
 		case 5:
 			m.AfterChain = int64(d.varint())
+		case 6:
+			d.check(orNew(&m.Later).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *LaterWrites) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *LaterWrites) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *LaterWrites) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.After = int64(d.varint())
+		case 2:
+			m.UpTo = int64(d.varint())
+		case 3:
+			d.check(appendNew(&m.Files).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -42,6 +63,8 @@ func (m *FoundBackup) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Erased).decode(d.delimited(), borrow))
 		case 5:
 			m.Chain = int64(d.varint())
+		case 6:
+			d.check(orNew(&m.Later).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -63,6 +86,8 @@ func (m *ReadBackup) decode(data []byte, borrow bool) error {
 			m.At = int64(d.varint())
 		case 4:
 			d.check(appendNew(&m.Files).decode(d.delimited(), borrow))
+		case 5:
+			d.check(orNew(&m.Later).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -82,6 +107,10 @@ func (m *BackupRows) decode(data []byte, borrow bool) error {
 			m.Resume = d.bytes()
 		case 3:
 			d.check(appendNew(&m.Erased).decode(d.delimited(), borrow))
+		case 4:
+			d.check(appendNew(&m.LaterKeys).decode(d.delimited(), borrow))
+		case 5:
+			d.check(appendNew(&m.LaterSpans).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -142,10 +171,6 @@ func (m *RecordRestore) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Restore).decode(d.delimited(), borrow))
 		case 3:
 			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
-		case 1200:
-			m.NoCounters = d.varint() != 0
-		case 1201:
-			m.NumbersCompared = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -26,6 +26,7 @@ func (m *FindBackup) CloneVT() *FindBackup {
 	r.At = m.At
 	r.ByDate = m.ByDate
 	r.AfterChain = m.AfterChain
+	r.Later = m.Later.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -44,6 +45,31 @@ func (m *FindBackup) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *LaterWrites) CloneVT() *LaterWrites {
+	if m == nil {
+		return (*LaterWrites)(nil)
+	}
+	r := new(LaterWrites)
+	r.After = m.After
+	r.UpTo = m.UpTo
+	if rhs := m.Files; rhs != nil {
+		tmpContainer := make([]*BackupFile, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Files = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *LaterWrites) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *FoundBackup) CloneVT() *FoundBackup {
 	if m == nil {
 		return (*FoundBackup)(nil)
@@ -52,6 +78,7 @@ func (m *FoundBackup) CloneVT() *FoundBackup {
 	r.At = m.At
 	r.OtherCluster = m.OtherCluster
 	r.Chain = m.Chain
+	r.Later = m.Later.CloneVT()
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*BackupFile, len(rhs))
 		for k, v := range rhs {
@@ -84,6 +111,7 @@ func (m *ReadBackup) CloneVT() *ReadBackup {
 	r := new(ReadBackup)
 	r.Url = m.Url
 	r.At = m.At
+	r.Later = m.Later.CloneVT()
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -130,6 +158,20 @@ func (m *BackupRows) CloneVT() *BackupRows {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Erased = tmpContainer
+	}
+	if rhs := m.LaterKeys; rhs != nil {
+		tmpContainer := make([]*KeyChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LaterKeys = tmpContainer
+	}
+	if rhs := m.LaterSpans; rhs != nil {
+		tmpContainer := make([]*KeyChange, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LaterSpans = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -187,8 +229,6 @@ func (m *RecordRestore) CloneVT() *RecordRestore {
 	r := new(RecordRestore)
 	r.Step = m.Step
 	r.Restore = m.Restore.CloneVT()
-	r.NoCounters = m.NoCounters
-	r.NumbersCompared = m.NumbersCompared
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -254,6 +294,16 @@ func (m *FindBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Later != nil {
+		size, err := m.Later.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.AfterChain != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterChain))
 		i--
@@ -296,6 +346,61 @@ func (m *FindBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *LaterWrites) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LaterWrites) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LaterWrites) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Files) > 0 {
+		for iNdEx := len(m.Files) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Files[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.UpTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UpTo))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.After != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.After))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *FoundBackup) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -325,6 +430,16 @@ func (m *FoundBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Later != nil {
+		size, err := m.Later.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.Chain != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chain))
@@ -403,6 +518,16 @@ func (m *ReadBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Later != nil {
+		size, err := m.Later.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Files) > 0 {
 		for iNdEx := len(m.Files) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Files[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -471,6 +596,30 @@ func (m *BackupRows) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LaterSpans) > 0 {
+		for iNdEx := len(m.LaterSpans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LaterSpans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
+	if len(m.LaterKeys) > 0 {
+		for iNdEx := len(m.LaterKeys) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LaterKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if len(m.Erased) > 0 {
 		for iNdEx := len(m.Erased) - 1; iNdEx >= 0; iNdEx-- {
@@ -652,30 +801,6 @@ func (m *RecordRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NumbersCompared {
-		i--
-		if m.NumbersCompared {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4b
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.NoCounters {
-		i--
-		if m.NoCounters {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4b
-		i--
-		dAtA[i] = 0x80
-	}
 	if len(m.Spans) > 0 {
 		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -771,6 +896,32 @@ func (m *FindBackup) SizeVT() (n int) {
 	if m.AfterChain != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterChain))
 	}
+	if m.Later != nil {
+		l = m.Later.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LaterWrites) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.After != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.After))
+	}
+	if m.UpTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UpTo))
+	}
+	if len(m.Files) > 0 {
+		for _, e := range m.Files {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -802,6 +953,10 @@ func (m *FoundBackup) SizeVT() (n int) {
 	if m.Chain != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Chain))
 	}
+	if m.Later != nil {
+		l = m.Later.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -831,6 +986,10 @@ func (m *ReadBackup) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Later != nil {
+		l = m.Later.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -851,6 +1010,18 @@ func (m *BackupRows) SizeVT() (n int) {
 	}
 	if len(m.Erased) > 0 {
 		for _, e := range m.Erased {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LaterKeys) > 0 {
+		for _, e := range m.LaterKeys {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.LaterSpans) > 0 {
+		for _, e := range m.LaterSpans {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -933,12 +1104,6 @@ func (m *RecordRestore) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.NoCounters {
-		n += 3
-	}
-	if m.NumbersCompared {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n

@@ -118,6 +118,8 @@ func describeFix(f *pb.Fix) string {
 	switch source := f.Source.(type) {
 	case *pb.Fix_Revert:
 		return join("revert", list("fields", source.Revert.GetFields(), quote), list("additive", source.Revert.GetAdditive(), quote))
+	case *pb.Fix_Restore:
+		return join("restore from "+place(source.Restore.GetUrl()), moment("at", source.Restore.GetAt()), moment("until", source.Restore.GetUntil()))
 	case *pb.Fix_Set:
 		return join(fmt.Sprint("set ", len(source.Set.GetAssignments()), " fields"), moment("old", source.Set.GetOld()))
 	}

@@ -45,15 +45,18 @@ func (j *Jobs) Find(ctx context.Context, req *pb.FindBackup) (*pb.FoundBackup, e
 		chain, err = from.manifestsOfSpans(ctx, plan.Source.Id, req.Spans)
 	}
 	if pb.Is(err, pb.Code_CONFLICT) {
-		if later, none := j.Find(ctx, &pb.FindBackup{Url: req.Url, Spans: req.Spans, At: found.At, AfterChain: found.Chain}); !Final(none) {
+		if later, none := j.Find(ctx, &pb.FindBackup{Url: req.Url, Spans: req.Spans, At: found.At, AfterChain: found.Chain, Later: req.Later}); !Final(none) {
 			return later, none
 		}
 	}
 	for _, m := range chain {
 		found.Files = append(found.Files, m.Files...)
 	}
+	if err == nil && req.Later != nil {
+		found.Later, err = from.findLater(ctx, j.cfg.Cluster, req.Later, req.Spans)
+	}
 	if found.SizeVT() > foundBytes {
-		return nil, pb.Errorf(pb.Code_LIMIT, "these keys are spread over %d files of the backup, which is too many for one restore; name fewer keys", len(found.Files))
+		return nil, pb.Errorf(pb.Code_LIMIT, "these keys are spread over %d files of the backup, which is too many for one restore; name fewer keys", len(found.Files)+len(found.Later.GetFiles()))
 	}
 	return found, err
 }

@@ -15,12 +15,10 @@ func (j *Jobs) checkCounters(ctx context.Context, req *pb.RecordRestore) error {
 	switch {
 	case err != nil:
 		return err
-	case (&pb.Policy{Settings: settings}).Allows(pb.GateCounters) && !req.NoCounters && !keys.CountersAnswered(settings):
+	case (&pb.Policy{Settings: settings}).Allows(pb.GateCounters) && !keys.CountersAnswered(settings):
 		return keys.ErrCountersUndeclared
 	case keys.Meet(keys.CountersOf(settings).Spans(), req.Spans):
 		return pb.Errorf(pb.Code_REFUSED, "some of these keys are counters, which a restore must leave: name them with --leave")
-	case req.NumbersCompared:
-		return nil
 	}
 	return j.compareNumbers(ctx, req.Restore, keys.Subtract(keys.LeftBySettings(settings, false), req.Spans))
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-// A client restores spans into a running cluster by itself. The cluster only records how far it has got.
+// A client of release 0.5.0 restores spans into a running cluster by itself, and the cluster only records how far it has got. Later ones start a fix.
 
 const (
 	// restorePrefix is followed by an id, and holds a pb.LiveRestore.

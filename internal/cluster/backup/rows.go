@@ -36,28 +36,29 @@ func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, er
 	if err != nil {
 		return nil, err
 	}
-	p := &rowPage{spans: keys.Subtract(req.Spans, erased), at: req.At, room: pageBytes}
-	if j.cfg.Simulated {
-		p.room = simulatedPageBytes
-	}
-	// The first file is usually the full backup's. It fills the page, so the others are read only as far as that reaches.
-	errs := make([]error, len(req.Files))
-	if len(errs) > 0 {
-		if errs[0] = p.addFile(ctx, from, req.Files[0]); errs[0] == nil {
-			sched.Parallel(j.rt, len(errs)-1, readWidth, func(i int) { errs[i+1] = p.addFile(ctx, from, req.Files[i+1]) })
-		}
-	}
-	if err := cmp.Or(errs...); err != nil {
+	p := &rowPage{spans: keys.Subtract(req.Spans, erased), at: req.At, room: j.pageRoom()}
+	if err := p.addFiles(ctx, from, req.Files); err != nil {
 		return nil, err
 	}
-	p.merge()
 	out := &pb.BackupRows{Resume: p.end, Erased: keys.Common(erased, req.Spans)}
+	if req.Later != nil {
+		if err := j.readLater(ctx, from, req, out); err != nil {
+			return nil, err
+		}
+	}
 	for _, v := range p.versions {
-		if v.exists {
+		if v.exists && keys.Below(v.key, out.Resume) {
 			out.Rows = rows.Append(out.Rows, v.key, v.at, "", v.value)
 		}
 	}
 	return out, nil
+}
+
+func (j *Jobs) pageRoom() int {
+	if j.cfg.Simulated {
+		return simulatedPageBytes
+	}
+	return pageBytes
 }
 
 // erasedFrom returns the keys that this cluster has erased, and those that the cluster of some backups has.
@@ -75,10 +76,13 @@ func (j *Jobs) erasedFrom(ctx context.Context, from Destination) ([]*pb.Span, er
 type rowPage struct {
 	spans []*pb.Span
 	at    int64
+	// If after is set, the page has who changed the keys and spans since then, in place of values.
+	after int64
 	room  int
 
 	mu       sync.Mutex
 	versions []version
+	deleted  []*pb.KeyChange
 	// unmerged is the size of those added since the last merge.
 	unmerged int
 	// end is the first key that was dropped, or nil.
@@ -89,25 +93,46 @@ type version struct {
 	key, value []byte
 	at         int64
 	exists     bool
+	by         *pb.Writing
 }
 
 func (v version) size() int { return len(v.key) + len(v.value) + rowOverhead }
 
+func (p *rowPage) addFiles(ctx context.Context, from Destination, files []*pb.BackupFile) error {
+	// The first file is usually the full backup's. It fills the page, so the others are read only as far as that reaches.
+	errs := make([]error, len(files))
+	if len(errs) > 0 {
+		if errs[0] = p.addFile(ctx, from, files[0]); errs[0] == nil {
+			sched.Parallel(from.rt, len(errs)-1, readWidth, func(i int) { errs[i+1] = p.addFile(ctx, from, files[i+1]) })
+		}
+	}
+	p.merge()
+	return cmp.Or(errs...)
+}
+
 func (p *rowPage) addFile(ctx context.Context, from Destination, f *pb.BackupFile) error {
+	if !p.reaches(f.Span) {
+		return nil
+	}
 	file, err := from.openFile(ctx, f)
 	if err != nil {
 		return err
 	}
 	return file.eachBlock(ctx, p.wants, func(block *pb.BackupBlock, _ int) error {
 		p.add(block.Versions)
+		p.addDeleted(f.Span, block.SpanDeletes)
 		return ctx.Err()
 	})
 }
 
 func (p *rowPage) wants(e *pb.BackupIndex_Entry) bool {
+	return e.Kind == pb.BackupIndex_VERSIONS && p.reaches(e.Span) || e.Kind == pb.BackupIndex_SPAN_DELETES && p.after != 0
+}
+
+func (p *rowPage) reaches(s *pb.Span) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return e.Kind == pb.BackupIndex_VERSIONS && keys.Below(e.Span.GetStart(), p.end) && len(keys.Overlapping(p.spans, e.Span)) > 0
+	return keys.Below(s.GetStart(), p.end) && len(keys.Overlapping(p.spans, s)) > 0
 }
 
 func (p *rowPage) add(versions []*pb.KeyVersion) {
@@ -115,9 +140,13 @@ func (p *rowPage) add(versions []*pb.KeyVersion) {
 	defer p.mu.Unlock()
 	var last version
 	for _, v := range versions { // by key, and newest first
-		if v.At <= p.at && !bytes.Equal(v.Key, last.key) && keys.Below(v.Key, p.end) && keys.Has(p.spans, v.Key) {
-			both := slices.Concat(v.Key, v.Value)
-			last = version{both[:len(v.Key)], both[len(v.Key):], v.At, v.Exists}
+		if v.At <= p.at && v.At > p.after && !bytes.Equal(v.Key, last.key) && keys.Below(v.Key, p.end) && keys.Has(p.spans, v.Key) {
+			if p.after != 0 {
+				last = version{key: bytes.Clone(v.Key), at: v.At, by: writingOf(v.At, v)}
+			} else {
+				both := slices.Concat(v.Key, v.Value)
+				last = version{key: both[:len(v.Key)], value: both[len(v.Key):], at: v.At, exists: v.Exists}
+			}
 			p.versions, p.unmerged = append(p.versions, last), p.unmerged+last.size()
 		}
 	}

@@ -13,7 +13,7 @@
 // A preview does the same, and stages nothing. A fix then follows the traffic, in rounds (staging.go). Each lists the keys that have
 // changed, and stages again what they concern. The last is inside the fence, so what commits is the plan as of just before.
 //
-// A draft is transactions that somebody else has planned. See draft.go.
+// A draft is transactions that somebody else has planned: see draft.go. A restore takes its values from a backup: see restore.go.
 //
 // The job, with its fence and its decision, belongs to package rewind. journal/drafts.md has the designs that lost.
 package fix
@@ -36,7 +36,8 @@ type Env struct {
 	Router  *route.Router
 	Meta    *meta.DB
 	// Erased returns the erased keys that the node has heard of.
-	Erased func() []*pb.Span
+	Erased  func() []*pb.Span
+	Backups func() Backups
 	// Policy returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
 	// Memory is what the node's plans may take. Charge adds to what they have taken, and reports whether that fits.
@@ -48,6 +49,7 @@ type Env struct {
 
 	working atomic.Int32
 	drafts  draftCache
+	pages   pageCache
 }
 
 // Limits size the pieces of the work.
@@ -89,7 +91,15 @@ func Check(f *pb.Fix) error {
 
 func (s Spec) query() *pb.FixQuery { return &pb.FixQuery{Fix: s.Fix, To: s.To, Rule: s.Rule} }
 
-// ByKey reports whether each key is decided by itself, so that a fix has no exceptions.
+// readAt returns the timestamp as of which to read for a plan. A restore that has committed did just what differed before that.
+func (s Spec) readAt(at int64) int64 {
+	if s.Fix.GetRestore() != nil && s.Fix.Job != 0 {
+		return at - 1
+	}
+	return at
+}
+
+// ByKey reports whether each key is decided by its own history, so that a listing needs no plan.
 func (s Spec) ByKey() bool {
 	return s.Fix.GetSet() != nil || s.Fix.GetRevert() != nil && s.Rule.Dependents == pb.Rule_CUT
 }

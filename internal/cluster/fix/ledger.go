@@ -58,6 +58,9 @@ func (l *ledger) take(_ *pb.FixWork, result *pb.FixResult) error {
 
 // begin reads all of the fix's keys. It serves a preview too.
 func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ error) {
+	if err := p.persist(ctx, func(ctx context.Context, _ int) error { return p.source.next(ctx, nil) }); err != nil {
+		return nil, err
+	}
 	across, open := &solver{account: &l.counts}, int64(0)
 	take := func(work *pb.FixWork, result *pb.FixResult) error {
 		grown := int64(0)

@@ -28,8 +28,9 @@ const (
 type pass struct {
 	*Env
 	Spec
-	at    int64
-	tally *Tally
+	at     int64
+	tally  *Tally
+	source *source
 	// staging is nil for a preview. Otherwise stage has what the pieces of the present round have in common.
 	staging *Staging
 	stage   *pb.Stage
@@ -176,18 +177,20 @@ func (p *pass) persist(ctx context.Context, try func(ctx context.Context, failur
 // finish repeats a task's request until all of it is done.
 func (p *pass) finish(ctx context.Context, t *task, take func(*pb.FixWork, *pb.FixResult) error) error {
 	for spans := t.work.Spans; ; t.key = spans[0].Start {
-		work := &pb.FixWork{Query: t.work.Query, Spans: spans, Groups: t.work.Groups, Changed: t.work.Changed, Refresh: t.work.Refresh, At: p.at, Since: p.since}
-		if p.staging != nil && !work.Query.Tally {
-			work.Stage, work.User = p.stage, p.staging.user
-		}
 		var result *pb.FixResult
-		err := p.persist(ctx, func(ctx context.Context, failures int) (err error) {
-			result, err = p.ask(ctx, p.nodeFor(t.key, failures), work)
-			return err
+		err := p.persist(ctx, func(ctx context.Context, failures int) error {
+			return p.source.read(ctx, spans, func(files *pb.FoundBackup) (err error) {
+				work := &pb.FixWork{Query: t.work.Query, Spans: spans, Groups: t.work.Groups, Changed: t.work.Changed, Refresh: t.work.Refresh, At: p.at, Since: p.since, Backup: files}
+				if p.staging != nil && !work.Query.Tally {
+					work.Stage, work.User = p.stage, p.staging.user
+				}
+				result, err = p.ask(ctx, p.nodeFor(t.key, failures), work)
+				return err
+			})
 		})
 		if err == nil {
 			p.mu.Lock()
-			t.concerned, err = hullOf(t.concerned, result.Concerned), take(work, result)
+			t.concerned, err = hullOf(t.concerned, result.Concerned), take(t.work, result)
 			p.mu.Unlock()
 		}
 		if err != nil {

@@ -13,16 +13,18 @@ type Plan struct {
 	// Exceptions are the transactions that stay for other keys' sake. With those, each key's fate follows from its own history.
 	Exceptions keys.TransactionSet
 
-	env  *Env
-	spec Spec
-	at   int64
+	env    *Env
+	spec   Spec
+	at     int64
+	source *source
 	// whys has, for each of a draft's transactions, why it stays.
 	whys []*pb.FixConflict
 }
 
 // Preview works out a fix as of a timestamp.
 func (e *Env) Preview(ctx context.Context, s Spec, at int64, t *Tally) (_ *Plan, err error) {
-	plan, p := &Plan{env: e, spec: s, at: at}, &pass{Env: e, Spec: s, at: at, tally: t}
+	plan := &Plan{env: e, spec: s, at: at, source: e.newSource(s)}
+	p := &pass{Env: e, Spec: s, at: s.readAt(at), tally: t, source: plan.source}
 	if s.Fix.GetDraft() != nil {
 		return plan, plan.previewDraft(ctx, p)
 	}
@@ -30,6 +32,8 @@ func (e *Env) Preview(ctx context.Context, s Spec, at int64, t *Tally) (_ *Plan,
 	defer l.close()
 	if _, err = l.begin(ctx, p); pb.Is(err, pb.Code_ERASED) {
 		err = pb.Errorf(pb.Code_UNAVAILABLE, "%v", err)
+	} else if plan.source != nil && pb.Is(err, pb.Code_NOT_FOUND) { // as the backups said it
+		err = pb.Errorf(pb.Code_CONFLICT, "%s", pb.AsError(err).Message)
 	}
 	plan.Account, plan.Exceptions = l.account(), sorted(l.exceptions)
 	return plan, err
@@ -46,6 +50,8 @@ func (p *Plan) Changes(ctx context.Context, stored *pb.TransactionList, listing 
 	spans := keys.Common(listing.Spans, p.spec.Spans)
 	if len(spans) == 0 {
 		return &pb.PageResult{At: p.at}, nil
+	} else if p.source != nil {
+		return p.restoredChanges(ctx, spans, listing)
 	}
 	q := p.spec.query()
 	q.Listing, q.ConflictsOnly = true, listing.GetPlan().GetConflictsOnly()

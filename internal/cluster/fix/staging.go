@@ -31,6 +31,7 @@ type Staging struct {
 	countRound func(context.Context) (uint64, error)
 	// erased has the keys that it has planned without.
 	erased   []*pb.Span
+	source   *source
 	follower follower
 }
 
@@ -49,7 +50,7 @@ func IsVoid(err error) bool { return pb.Is(err, pb.Code_ERASED) }
 
 // NewStaging returns one that has yet to begin. It must be closed.
 func (e *Env) NewStaging(s Spec, user string, expires int64, t *Tally, countRound func(context.Context) (uint64, error)) *Staging {
-	staging := &Staging{Expires: expires, env: e, spec: s, user: user, tally: t, countRound: countRound, erased: e.Erased(), follower: &ledger{Env: e}}
+	staging := &Staging{Expires: expires, env: e, spec: s, user: user, tally: t, countRound: countRound, erased: e.Erased(), source: e.newSource(s), follower: &ledger{Env: e}}
 	if s.Fix.GetDraft() != nil {
 		staging.follower = new(draftPlan)
 	}
@@ -81,7 +82,7 @@ func (p *pass) nextRound(ctx context.Context) error {
 
 // Begin plans and stages the whole fix as of a timestamp. After an error the plan is void.
 func (s *Staging) Begin(ctx context.Context, at int64) error {
-	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, staging: s}
+	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, source: s.source, staging: s}
 	if err := p.nextRound(ctx); err != nil {
 		return err
 	}
@@ -96,7 +97,7 @@ func (s *Staging) Advance(ctx context.Context, at int64, written []*pb.Span, fen
 	if len(written) == 0 {
 		return nil
 	}
-	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, staging: s, since: s.At, fenced: fenced}
+	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, source: s.source, staging: s, since: s.At, fenced: fenced}
 	var changes []*pb.KeyChange
 	var uncounted error
 	counting := sched.NewGroup(p.Runtime) // beside the listing, so that it adds no round trip

@@ -61,7 +61,12 @@ func (w *worker) newQuery() *pb.FixQuery {
 
 // readPage reads the first page of some spans. It returns the part that the page covers, and the rest.
 func (w *worker) readPage(ctx context.Context, spans []*pb.Span, at int64, q *pb.FixQuery) (page *pb.PageResult, covered, rest []*pb.Span, err error) {
-	if page, err = w.page(ctx, &pb.Page{Spans: spans, At: at, Query: &pb.Page_Fix{Fix: q}}); err != nil || !page.More {
+	if q.Fix.GetRestore() != nil {
+		page, err = w.restoredPage(ctx, spans, at, q)
+	} else {
+		page, err = w.page(ctx, &pb.Page{Spans: spans, At: at, Query: &pb.Page_Fix{Fix: q}})
+	}
+	if err != nil || !page.More {
 		return page, spans, nil, err
 	}
 	return page, keys.Clip(spans, &pb.Span{End: page.Resume}), keys.Clip(spans, &pb.Span{Start: page.Resume}), nil
@@ -105,7 +110,7 @@ func (w *worker) readSpans(ctx context.Context) error {
 func (w *worker) open(k *pb.FixKey) { k.Value, w.result.Open = nil, append(w.result.Open, k) }
 
 func (w *worker) noteConcerned(page *pb.PageResult, covered []*pb.Span) {
-	if n := len(page.FixKeys); page.FixUnchanged > 0 {
+	if n := len(page.FixKeys); page.FixUnchanged > 0 || w.Backup != nil {
 		w.result.Concerned = hullOf(w.result.Concerned, keys.Hull(covered))
 	} else if n > 0 {
 		w.result.Concerned = hullOf(w.result.Concerned, &pb.Span{Start: page.FixKeys[0].Key, End: keys.Next(page.FixKeys[n-1].Key)})

@@ -54,7 +54,7 @@ func Of(job *pb.Job, spans []*pb.Span, settings *pb.Settings) Question {
 	q := Question{Counters: keys.CountersOf(settings), Spans: spans, Switched: keys.Subtract(spans, job.Leave), Rule: job.Rule, To: job.To, After: job.To}
 	switch {
 	case job.Rule.UndoesFormat1():
-	case job.Fix != nil && (job.Fix.GetRevert() == nil || len(job.Fix.GetRevert().Fields) > 0): // it revives no record
+	case job.Fix != nil && job.Fix.GetRestore() == nil && (job.Fix.GetRevert() == nil || len(job.Fix.GetRevert().Fields) > 0): // it revives no record
 	case job.Rule.GetUndoes() != 0:
 		q.Watched = keys.Common(q.Counters.Spans(), q.Switched)
 	default:

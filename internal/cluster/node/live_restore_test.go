@@ -4,42 +4,32 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-func TestLiveRestoreIsNotResumedAfterARecoveryOfItsKeys(t *testing.T) {
+// A client of release 0.5.0 restores by itself, in parts.
+func TestOldClientReadsABackupAndHoldsItUntilItHasFinished(t *testing.T) {
 	inLab(t, func(l *lab) {
-		c, dead, key := l.apartFromMeta()
-		var fill []client.Write
-		for _, suffix := range alphabet() {
-			fill = append(fill, client.Put([]byte(key+suffix), nil), client.Put([]byte("0"+suffix), nil))
+		machines, c := l.cluster(3, client.Settings{}, "a")
+		l.put(c, "k", "good")
+		l.backUp(c)
+		ask := func(req *pb.Request) *pb.Response {
+			resp, err := machines[0].node.Router().Any(ctx, req)
+			l.must(err)
+			return resp
 		}
-		_, err := c.Txn(ctx, client.Txn{Then: fill})
-		l.must(err)
-		_, err = c.Backup(ctx, backupURL, client.BackupOptions{})
-		l.must(err)
-		lost, sound := l.interruptedRestore(c, key), l.interruptedRestore(c, "0")
-		l.recover(c, client.RecoverOptions{Lost: dead.Voters, AllowEmpty: true})
-		_, err = c.RestoreSpans(ctx, lost)
-		l.refused(err, client.ErrNotResumable)
-		_, err = c.RestoreSpans(ctx, sound)
-		l.must(err)
+		spans := []*pb.Span{keys.Point([]byte("k"))}
+		found := ask(&pb.Request{Op: &pb.Request_FindBackup{FindBackup: &pb.FindBackup{Url: backupURL, Spans: spans}}}).GetFoundBackup()
+		page := ask(&pb.Request{Op: &pb.Request_ReadBackup{ReadBackup: &pb.ReadBackup{Url: backupURL, Spans: spans, At: found.At, Files: found.Files}}}).GetBackupRows()
+		l.check(len(page.Rows) > 0, "the backup has no row")
+		for _, step := range []pb.RecordRestore_Step{pb.RecordRestore_START, pb.RecordRestore_RESUME, pb.RecordRestore_ADVANCE} {
+			restore := &pb.LiveRestore{Id: "r1", Url: backupURL, At: found.At, InParts: true, Finished: step == pb.RecordRestore_ADVANCE}
+			ask(&pb.Request{Op: &pb.Request_RecordRestore{RecordRestore: &pb.RecordRestore{Step: step, Restore: restore, Spans: spans}}})
+			stored := ask(&pb.Request{Op: &pb.Request_GetLiveRestore{GetLiveRestore: &pb.GetLiveRestore{Id: "r1"}}}).GetLiveRestore()
+			jobs, err := c.BackupJobs(ctx)
+			l.must(err)
+			l.check(stored.Finished == restore.Finished && (jobs[0].Hold.Reader == "restore r1") != restore.Finished, "after %v it is %v, and holds %+v", step, stored, jobs[0].Hold)
+		}
 	})
-}
-
-// interruptedRestore deletes a prefix, restores two parts of it, and returns the plan that resumes.
-func (l *lab) interruptedRestore(c *client.Client, prefix string) client.RestorePlan {
-	plan := client.RestorePlan{URL: backupURL, Spans: []client.Span{client.Prefix([]byte(prefix))}, InParts: true}
-	_, err := c.Txn(ctx, client.Txn{Then: []client.Write{client.DeleteSpan(plan.Spans[0])}})
-	l.must(err)
-	first, interrupt := l.driver.WithCancel(ctx)
-	defer interrupt()
-	plan.Progress = func(p client.RestoredSpans) {
-		if p.Parts == 2 {
-			interrupt()
-		}
-	}
-	done, err := c.RestoreSpans(first, plan)
-	l.refused(err, client.ErrUnknownOutcome)
-	plan.Progress, plan.Resume = nil, done.ID
-	return plan
 }

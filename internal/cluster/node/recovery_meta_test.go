@@ -214,7 +214,7 @@ func TestGapRefusesALiveRestoreOnlyOfItsOwnKeys(t *testing.T) {
 		l.put(c, other, "bad")
 		l.backUp(c)
 		restore := func(key string) error {
-			_, err := c.RestoreSpans(ctx, client.RestorePlan{URL: backupURL, Spans: []client.Span{client.Key([]byte(key))}, At: r.At - 1})
+			_, err := c.Fixes().Run(ctx, client.FixPlan{Spans: []client.Span{client.Key([]byte(key))}, Restore: &client.Restoration{URL: backupURL, At: r.At - 1}})
 			return err
 		}
 		l.refused(restore(key), client.ErrConflict)

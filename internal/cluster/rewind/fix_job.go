@@ -137,12 +137,27 @@ func (c *coordinator) decideFix(fenced []repair.Reading, commit int64) error {
 
 // checkLeft refuses the fix for the numbers that it would leave too low.
 func (c *coordinator) checkLeft(ctx context.Context) error {
-	ctx, cancel := c.rt.WithTimeout(ctx, fix.WorkTimeout/2)
-	defer cancel()
-	if c.cfg.Clock.Forward(c.job.Fix.At); c.numbers.After == c.job.Fix.At {
+	c.cfg.Clock.Forward(c.job.Fix.At)
+	if c.job.Fix.GetRestore() != nil {
+		return c.checkBackedUpNumbers(ctx)
+	} else if c.numbers.After == c.job.Fix.At {
 		return nil
 	}
+	ctx, cancel := c.rt.WithTimeout(ctx, fix.WorkTimeout/2)
+	defer cancel()
 	return c.checkNumbers(ctx, c.job.Fix.At)
+}
+
+func (c *coordinator) checkBackedUpNumbers(ctx context.Context) error {
+	ctx, cancel := c.rt.WithTimeout(ctx, 3*fix.WorkTimeout)
+	defer cancel()
+	found, err := c.fixes.Lowered(ctx, c.job.Fix, c.numbers.Watched)
+	if len(found) > 0 {
+		return fix.ErrLowered
+	} else if err == nil {
+		c.numbers.Watched = nil
+	}
+	return err
 }
 
 // reportProgress keeps the job's record up to date, so that any node can tell of it, until the result is called.

@@ -65,6 +65,8 @@ type Config struct {
 	Erasures func() keys.Erasures
 	// MayLackErasures, if set, reports whether those could be from an old disk or an old memory.
 	MayLackErasures func() bool
+	// Backups is called only for a restore.
+	Backups func() fix.Backups
 	// Memory bounds the plans of selective rewinds and of previews, in bytes.
 	Memory int64
 	// Simulated gives plans repair.SmallLimits. ThinSlices is for tests of real nodes: see repair.Limits.Thinned.
@@ -107,7 +109,7 @@ func New(cfg Config) *Jobs {
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Limits: repair.NodeLimits,
 	}
 	j.fixes = &fix.Env{
-		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Erased: j.plans.Erased, Policy: cfg.Policy, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
+		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Backups: cfg.Backups, Erased: j.plans.Erased, Policy: cfg.Policy, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
 		Spawn: func(task func(context.Context)) { j.runner.Spawn(func() { task(j.ctx) }) },
 	}
 	if cfg.ThinSlices {

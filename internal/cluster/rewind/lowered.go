@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/fix"
 	"github.com/ebbkv/ebb/internal/cluster/lowered"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 )
@@ -21,7 +22,13 @@ func (j *Jobs) numbersReader() lowered.Reader {
 func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind, spans []*pb.Span) (*pb.PreviewResult, error) {
 	job := &pb.Job{To: req.To, Rule: req.Rule, Leave: req.Leave, IgnoreAlwaysLeave: req.IgnoreAlwaysLeave, Fix: req.Fix}
 	q, read := lowered.Of(job, spans, p.settingsForPreview(ctx)), p.numbersReader()
-	q.At = req.At
+	if q.At = req.At; req.Fix.GetRestore() != nil {
+		found, err := p.fixes.Lowered(ctx, req.Fix, q.Watched)
+		if len(found) > 0 {
+			return &pb.PreviewResult{LoweredNumbers: found, Refusal: fix.ErrLowered}, nil
+		}
+		return &pb.PreviewResult{}, err
+	}
 	found, err := read.Find(ctx, &q)
 	if err == nil && len(found) == 0 && len(q.Watched) > 0 && req.Rule.GetDependents() == pb.Rule_UNDO && req.Rule.Selective() {
 		q.After = q.To

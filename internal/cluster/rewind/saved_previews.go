@@ -35,6 +35,9 @@ const (
 
 // SavePreview serves that request.
 func (j *Jobs) SavePreview(ctx context.Context, user string, req *pb.SavePreview) (*pb.SavedPreview, error) {
+	if req.Plan.GetFix().GetRestore() != nil || req.Question.GetFix().GetRestore() != nil { // whoever may read its keys could see it
+		return nil, pb.Errorf(pb.Code_INVALID, "the preview of a restore cannot be saved")
+	}
 	saved := &pb.SavedPreview{Plan: req.Plan, Question: req.Question, User: user}
 	data := encode(saved)
 	sum := sha256.Sum256(data)

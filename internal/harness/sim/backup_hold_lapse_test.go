@@ -11,12 +11,12 @@ import (
 func TestHoldOfAReadEndsByItselfAfterAnHour(t *testing.T) {
 	withOneGoodChain(t, func(r *restorers, job *liveRestore) {
 		r.eventually("a preview", func() error {
-			_, err := r.admin.client.PreviewRestore(context.Background(), job.plan)
+			_, err := r.preview(context.Background(), r.admin, job)
 			return err
 		})
 		r.driver.Sleep(59 * time.Minute)
 		r.expireBackups()
-		if found, err := r.admin.client.ListBackups(context.Background(), backupURL); err != nil || found.Chains[0].From > job.plan.At {
+		if found, err := r.admin.client.ListBackups(context.Background(), backupURL); err != nil || found.Chains[0].From > job.of.at {
 			r.fail(liveRestoreRule, "the held chain has gone early: %+v, %v", found, err)
 		}
 		r.driver.Sleep(12 * time.Minute)
@@ -24,7 +24,7 @@ func TestHoldOfAReadEndsByItselfAfterAnHour(t *testing.T) {
 			r.fail(liveRestoreRule, "the hold %+v has stayed", hold)
 		}
 		r.requireChainsAfter(time.Second, 1)
-		if r.try(context.Background(), r.admin, job); job.mayHaveWritten {
+		if r.try(context.Background(), r.admin, job); job.err == nil {
 			r.fail(liveRestoreRule, "restoring an expired moment ended in %v", job.err)
 		}
 	})

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"strings"
 	"testing"
 	"time"
 
@@ -15,8 +14,9 @@ import (
 func withOneGoodChain(t *testing.T, scenario func(r *restorers, job *liveRestore)) {
 	play(t, calm(3), func(c *cluster) {
 		r := c.newRestorers()
-		job := r.newRestore(tenantKeys, true)
+		job := r.newRestore(tenantKeys)
 		c.eventually("the schedule to stop", func() error { return c.admin.client.StopBackups(context.Background(), backupURL) })
+		job.racesExpiry = true
 		r.damageAll()
 		c.backUp()
 		c.driver.Sleep(3 * time.Second)
@@ -49,35 +49,39 @@ func (c *cluster) releaseBackups() {
 	c.eventually("a release", func() error { return c.admin.client.ReleaseBackups(context.Background()) })
 }
 
-func TestInterruptedRestoreHoldsItsBackupsUntilItHasFinished(t *testing.T) {
+func TestRunningRestoreHoldsItsBackups(t *testing.T) {
 	withOneGoodChain(t, func(r *restorers, job *liveRestore) {
-		r.interruptAfter(job, 2)
-		if hold := r.backupHold(); hold == nil || hold.Reader != "restore "+job.result.ID || hold.From != job.plan.At {
-			r.fail(liveRestoreRule, "restore %s of %d has the hold %+v", job.result.ID, job.plan.At, hold)
+		expiry, expired := sched.NewGroup(r.driver), false
+		r.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, req.GetFixWork().GetStage() != nil && !expired
 		}
-		r.expireBackups()
+		expiry.Go(func() {
+			r.await(10*time.Second, func(req *pb.Request) bool { return req.GetStartRewind() != nil })
+			r.expireBackups()
+			expired = true
+		})
 		if r.try(context.Background(), r.admin, job); job.err != nil {
-			r.fail(liveRestoreRule, "resuming ended in %v", job.err)
+			r.fail(liveRestoreRule, "it ended in %v", job.err)
 		}
-		if hold := r.backupHold(); hold != nil && hold.Reader != "a recent read" {
-			r.fail(liveRestoreRule, "a finished restore has left the hold %+v", hold)
-		}
+		expiry.Wait()
+		r.network.Divert = nil
 	})
 }
 
 func TestPreviewHoldsItsBackupsUntilTheyAreReleased(t *testing.T) {
 	withOneGoodChain(t, func(r *restorers, job *liveRestore) {
 		r.eventually("a preview", func() error {
-			_, err := r.admin.client.PreviewRestore(context.Background(), job.plan)
+			_, err := r.preview(context.Background(), r.admin, job)
 			return err
 		})
 		r.expireBackups()
-		if _, err := r.admin.client.PreviewRestore(context.Background(), job.plan); err != nil {
+		if _, err := r.preview(context.Background(), r.admin, job); err != nil {
 			r.fail(liveRestoreRule, "the same preview now gives %v", err)
 		}
 		r.releaseBackups()
 		r.requireChainsAfter(time.Second, 1)
-		if r.try(context.Background(), r.admin, job); job.mayHaveWritten {
+		if r.try(context.Background(), r.admin, job); job.err == nil {
 			r.fail(liveRestoreRule, "restoring an expired moment ended in %v", job.err)
 		}
 	})
@@ -88,40 +92,11 @@ func TestRestoreThatRacesAnExpiryIsWholeOrWritesNothing(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			withOneGoodChain(t, func(r *restorers, job *liveRestore) {
 				expiry := sched.NewGroup(r.driver)
-				job.racesExpiry = true
 				expiry.Go(r.expireBackups)
 				r.driver.Sleep(delay)
-				job.plan.Progress = func(client.RestoredSpans) { r.driver.Sleep(time.Second) }
-				if r.try(context.Background(), r.admin, job); job.err != nil && job.mayHaveWritten {
-					r.fail(liveRestoreRule, "it ended in %v", job.err)
-				}
+				r.try(context.Background(), r.admin, job)
 				expiry.Wait()
 			})
 		})
 	}
-}
-
-func TestRestoreThatLostItsHoldDoesNotStart(t *testing.T) {
-	withOneGoodChain(t, func(r *restorers, job *liveRestore) {
-		meanwhile, once, expired := sched.NewGroup(r.driver), false, false
-		r.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
-			if req, _ := message.(*pb.Request); req.GetRecordRestore() == nil || expired {
-				return 0, false
-			}
-			if !once {
-				once = true
-				meanwhile.Go(func() {
-					r.releaseBackups()
-					r.requireChainsAfter(time.Second, 1)
-					expired = true
-				})
-			}
-			return 0, true
-		}
-		if r.try(context.Background(), r.admin, job); job.mayHaveWritten || !strings.Contains(job.err.Error(), "has expired") {
-			r.fail(liveRestoreRule, "it ended in %v after %d parts", job.err, job.result.Parts)
-		}
-		meanwhile.Wait()
-		r.network.Divert = nil
-	})
 }

@@ -181,9 +181,15 @@ func (y *tenancy) anyTime() client.Timestamp {
 	return pick(y.world, y.times[max(0, len(y.times)-40):]...)
 }
 
+// newReason records that a job is asked for.
+func (y *tenancy) newReason() string {
+	reason := fmt.Sprint("tenants ", len(y.rewinds))
+	y.rewinds = append(y.rewinds, &rewind{Rewind: check.Rewind{Call: check.Call{Name: reason}}})
+	return reason
+}
+
 func (y *tenancy) rewind(a *actor, plan client.RewindPlan) (client.Rewind, error) {
-	plan.Reason = fmt.Sprint("tenants ", len(y.rewinds))
-	y.rewinds = append(y.rewinds, &rewind{Rewind: check.Rewind{Call: check.Call{Name: plan.Reason}}})
+	plan.Reason = y.newReason()
 	ctx, cancel := a.context()
 	defer cancel()
 	job, err := a.client.Rewind(ctx, plan)

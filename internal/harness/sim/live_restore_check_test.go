@@ -3,8 +3,6 @@ package sim
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -22,27 +20,15 @@ func keySet(spans ...[]client.Span) (set []*pb.Span) {
 	return keys.Normalize(set)
 }
 
-// checkAnswer judges a call that has just ended. hidden has the keys that were erased before it began.
-func (r *restorers) checkAnswer(job *liveRestore, hidden []client.Span, resumed bool) {
-	named := keySet(job.result.Erased)
+// checkAnswer judges a call that has just ended.
+func (r *restorers) checkAnswer(job *liveRestore) {
+	said := func(words string) bool { return strings.Contains(job.err.Error(), words) }
 	switch err := job.err; {
-	case len(keys.Subtract(named, keySet(r.asked))) > 0,
-		err == nil && !resumed && len(keys.Subtract(keys.Common(keySet(hidden), keySet(job.plan.Spans)), named)) > 0,
-		slices.ContainsFunc(job.result.Samples, func(c client.Change) bool { return keys.Has(keySet(hidden), c.Key) }):
-		r.fail(liveRestoreRule, "%v had been erased, and a restore of %v says %+v", hidden, job.plan.Spans, job.result)
 	case err == nil:
 		r.counts["live restores"]++
-	case errors.Is(err, client.ErrNotResumable):
-		var id uint64
-		var key string
-		_, why, _ := strings.Cut(err.Error(), "since ")
-		if _, other := fmt.Sscanf(why, "rewind %d has reached parts that it had finished, and %q", &id, &key); other != nil {
-			r.fail("unexpected error", "a restore: %v", err)
-		}
-		job.blamed[id] = key
-	case errors.Is(err, client.ErrNeedsParts) && !job.plan.InParts:
-	case errors.Is(err, client.ErrConflict) && strings.Contains(err.Error(), "holds the moment"): // no backup has reached it yet
-	case errors.Is(err, client.ErrConflict) && strings.Contains(err.Error(), "has expired") && job.racesExpiry && len(job.parts) == 0:
+	case errors.Is(err, client.ErrConflict) && said("holds the moment"): // no backup has reached it yet
+	case job.racesExpiry && (said("has expired") || said("holds the moment") || said("is missing")):
+	case errors.Is(err, client.ErrRefused) && said("the latest backup is older"): // the store has been away for long
 	case !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, client.ErrDiskFull):
 		r.fail("unexpected error", "a restore: %v", err)
 	}
@@ -58,71 +44,90 @@ func (r *restorers) checkEqual(what string, spans []client.Span, at client.Times
 	}
 }
 
-// checkAll holds every restore to the keys' history and to the audit log.
-func (r *restorers) checkAll() {
-	commits, written := map[string][]client.Timestamp{}, map[string][]client.Span{}
-	for _, key := range toBytes(r.keys) {
-		r.eventually("a history", func() error {
-			versions, err := r.admin.client.History(context.Background(), key, client.HistoryOptions{}).Collect()
-			for _, v := range versions {
-				commits[v.Tag], written[v.Tag] = append(commits[v.Tag], v.At), append(written[v.Tag], client.Key(key))
-			}
-			if errors.Is(err, client.ErrErased) {
-				return nil
-			}
-			return err
-		})
-	}
-	var log []client.AuditEntry
-	r.eventually("the audit log", func() (err error) {
-		log, err = collect(r.admin.client.AuditLog(context.Background(), client.AuditOptions{Action: "restore started"}))
+// readHistory adds what has happened to the keys between two timestamps.
+func (r *restorers) readHistory(from, until client.Timestamp) {
+	var events []client.FeedEvent
+	r.eventually("a feed", func() (err error) {
+		events, err = collect(r.admin.client.Feed(context.Background(), tenantKeys, client.FeedOptions{From: from, Until: until}))
 		return err
 	})
-	for _, job := range r.restores {
-		tag, spans := pb.RestoreTagPrefix+job.plan.Resume, keySet(job.plan.Spans)
-		entries := slices.DeleteFunc(slices.Clone(log), func(e client.AuditEntry) bool { return !strings.Contains(e.Details, tag) })
-		switch {
-		case job.plan.Resume != "" && len(entries) != 1:
-			r.fail(liveRestoreRule, "%s has the entries %+v in the audit log", tag, entries)
-		case len(written[tag]) > 0 && !job.mayHaveWritten, len(keys.Subtract(keySet(written[tag]), spans)) > 0:
-			r.fail(liveRestoreRule, "%s of %v ended in %v, and wrote %v", tag, job.plan.Spans, job.err, written[tag])
+	for _, e := range events {
+		for _, w := range e.Writes {
+			r.history[string(w.Key)] = append(r.history[string(w.Key)], w.After)
 		}
-		r.checkParts(tag, job)
-		r.checkBlamed(tag, job, written)
-		if !job.plan.InParts { // whatever its caller was told, each commit must be the whole of it
-			slices.Sort(commits[tag])
-			for _, at := range slices.Compact(commits[tag]) {
-				r.checkEqual(tag, job.plan.Spans, at, job.of)
+	}
+}
+
+// checkAll holds every restore that the cluster lists to the keys' history, whatever its caller was told.
+func (r *restorers) checkAll() {
+	r.readHistory(r.times[0], client.AsOfNow)
+	var jobs []client.Rewind
+	r.eventually("the jobs", func() (err error) {
+		jobs, err = collect(r.admin.client.Rewinds(context.Background()))
+		return err
+	})
+	for _, job := range jobs {
+		if job.Fix == nil {
+			continue
+		}
+		var written []string
+		for _, key := range r.keys {
+			for _, v := range r.history[key] {
+				if v.Tag != job.Tag() {
+					continue
+				} else if written = append(written, key); v.At != job.At {
+					r.fail(liveRestoreRule, "%+v wrote %s at %d", job, key, v.At)
+				}
 			}
 		}
-	}
-	if last := r.restores[len(r.restores)-1].result; len(written[last.Tag()]) == 0 {
-		r.fail(liveRestoreRule, "no version has the tag of %+v", last)
-	}
-}
-
-// checkBlamed requires that a rewind which ended a restore came after its start, and made a version of the key that was named.
-func (r *restorers) checkBlamed(tag string, job *liveRestore, written map[string][]client.Span) {
-	for _, id := range slices.Sorted(maps.Keys(job.blamed)) {
-		var blamed client.Rewind
-		r.eventually("a rewind's record", func() (err error) {
-			blamed, err = r.admin.client.GetRewind(context.Background(), id)
-			return err
-		})
-		key := []byte(job.blamed[id]) // whose history cannot be read if it has been erased since
-		if blamed.At <= job.after || !keys.Has(keySet(job.plan.Spans), key) || !keys.Has(keySet(written[blamed.Tag()], r.asked), key) {
-			r.fail(liveRestoreRule, "%s of %v began after %d, and was ended by %+v", tag, job.plan.Spans, job.after, blamed)
+		if asked := r.restores[job.Reason]; job.Committed() {
+			r.checkCommitted(job, asked, written)
+		} else if asked.err == nil {
+			r.fail(liveRestoreRule, "%+v was said to have committed", job)
 		}
 	}
 }
 
-func (r *restorers) checkParts(tag string, job *liveRestore) {
-	left := keys.Subtract(keySet(job.plan.Spans), keySet(r.asked))
-	for _, p := range job.parts {
-		r.checkEqual(tag, p.Part, p.At, job.of)
-		left = keys.Subtract(left, keySet(p.Part))
+func (r *restorers) checkCommitted(job client.Rewind, asked *liveRestore, written []string) {
+	before, after, until := r.mustScan(job.At-1), r.mustScan(job.At), asked.plan.Restore.Until
+	spans, erased := keySet(asked.plan.Spans), keySet(r.asked)
+	var changed, kept []string
+	for _, key := range r.keys {
+		was, is, backedUp := before.rows[key], after.rows[key], asked.of.rows[key]
+		held := until != 0 && slices.ContainsFunc(r.history[key], func(v client.Version) bool { return v.At > until && v.At < job.At })
+		switch {
+		case keys.Has(erased, []byte(key)):
+		case !keys.Has(spans, []byte(key)) || was == backedUp:
+			backedUp = was
+		case held, until != 0 && was == "" && is == "" && r.swept[key[:len("t/0/")]]:
+			backedUp, kept = was, append(kept, key)
+		default:
+			changed = append(changed, key)
+		}
+		if !keys.Has(erased, []byte(key)) && is != backedUp {
+			r.fail(liveRestoreRule, "%s of %+v took %s from %q to %q, and not to %q; its history is %v", job.Tag(), *asked.plan.Restore, key, was, is, backedUp, r.history[key])
+		}
 	}
-	if job.err == nil && len(left) > 0 {
-		r.fail(liveRestoreRule, "%s has finished, and no part had %v", tag, left)
+	written = slices.DeleteFunc(written, func(key string) bool { return keys.Has(erased, []byte(key)) })
+	if a := job.Fix.Account; !slices.Equal(written, changed) || !keys.Meet(spans, erased) && (a.Writes() != uint64(len(changed)) || a.Kept != uint64(len(kept))) {
+		r.fail(liveRestoreRule, "%s had to change %q and keep %q, but it wrote %q and counted %+v", job.Tag(), changed, kept, written, a)
 	}
+	if asked.racesExpiry {
+		return
+	}
+	var listed [2][]string
+	r.eventually("a listing", func() error {
+		changes, err := r.admin.client.Fixes().Changes(context.Background(), job.ID, client.FixChangeOptions{}).Collect()
+		listed = [2][]string{}
+		for _, c := range changes {
+			if i := map[bool]int{false: 1}[c.Written]; !keys.Has(erased, c.Key) {
+				listed[i] = append(listed[i], string(c.Key))
+			}
+		}
+		return err
+	})
+	if !slices.Equal(listed[0], slices.Sorted(slices.Values(changed))) || !slices.Equal(listed[1], slices.Sorted(slices.Values(kept))) {
+		r.fail(liveRestoreRule, "%s changed %q and kept %q, but it lists %q", job.Tag(), changed, kept, listed)
+	}
+	r.counts["keys that restores kept"] += len(kept)
 }

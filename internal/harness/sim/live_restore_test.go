@@ -2,13 +2,13 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -21,21 +21,14 @@ type scanned struct {
 	rows map[string]string
 }
 
-// liveRestore is one restore, through all the calls that it took.
+// liveRestore is one call.
 type liveRestore struct {
-	plan client.RestorePlan
-	of   scanned
-	// parts has what each finished part reported.
-	parts  []client.RestoredSpans
-	result client.RestoredSpans
+	plan   client.FixPlan
+	of     scanned
+	result client.Rewind
 	err    error
-	// mayHaveWritten is false while every call has said that it wrote nothing.
-	mayHaveWritten bool
-	// racesExpiry says that its chain may expire before it has taken a hold.
+	// racesExpiry says that its chain may expire.
 	racesExpiry bool
-	// after is a timestamp from before its first call, and blamed has the keys for which calls could not finish it, by rewind.
-	after  client.Timestamp
-	blamed map[uint64]string
 }
 
 // restorers restore the moments that they have seen, while others write, rewind, split and erase the same keys.
@@ -43,9 +36,12 @@ type restorers struct {
 	*tenancy
 	keys     []string
 	seen     []scanned
-	restores []*liveRestore
-	// asked has the spans whose erasure was asked for, and hidden those for which it has returned.
-	asked, hidden []client.Span
+	restores map[string]*liveRestore // by reason
+	history  map[string][]client.Version
+	// swept has the tenants that have been deleted whole, which leaves an absent key no version.
+	swept map[string]bool
+	// asked has the spans whose erasure was asked for.
+	asked []client.Span
 }
 
 func TestLiveRestoresInAStorm(t *testing.T) {
@@ -58,7 +54,7 @@ func TestLiveRestoresInAStorm(t *testing.T) {
 				r := c.newRestorers()
 				c.announcesReverts = true
 				c.shakeVault()
-				c.stormOver(r.traffic, faultsBesideErasures(), 8*time.Second, time.Second)
+				c.stormOver(r.traffic, append(faultsBesideErasures(), fixFaults()[len(fixFaults())-3:]...), 8*time.Second, time.Second)
 				c.calmVault()
 				r.settle()
 				r.end()
@@ -67,7 +63,7 @@ func TestLiveRestoresInAStorm(t *testing.T) {
 	}
 }
 
-// Patches fail, since the writers never pause. Some keep writing a key that the backups lack.
+// The writers never pause. Some keep writing a key that the backups lack.
 func TestLiveRestoreIsNotStarved(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r, writers, stopped := c.newRestorers(), sched.NewGroup(c.driver), false
@@ -85,7 +81,7 @@ func TestLiveRestoreIsNotStarved(t *testing.T) {
 				}
 			})
 		}
-		for _, job := range []*liveRestore{r.newRestore([]client.Span{client.Prefix([]byte("t/0/"))}, false), r.newRestore(tenantKeys, true)} {
+		for _, job := range []*liveRestore{r.newRestore([]client.Span{client.Prefix([]byte("t/0/"))}), r.newRestore(tenantKeys), r.keepingLater(r.newRestore(tenantKeys))} {
 			if r.try(context.Background(), c.admin, job); job.err != nil {
 				c.fail("scenario", "the restore ended in %v", job.err)
 			}
@@ -96,61 +92,72 @@ func TestLiveRestoreIsNotStarved(t *testing.T) {
 	})
 }
 
-func TestLiveRestoreGoesInPartsOnlyIfToldTo(t *testing.T) {
+// The ranges have forgotten the deletions, and so has the latest chain of backups.
+func TestLiveRestoreKeepsWhatCameAfterTheDamage(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		r := c.newRestorers()
-		job := r.newRestore(tenantKeys, false)
-		r.mustWrite(client.DeleteSpan(tenantKeys[0]))
-		if r.try(context.Background(), c.admin, job); !errors.Is(job.err, client.ErrNeedsParts) {
-			c.fail(liveRestoreRule, "too large a restore ended in %v", job.err)
+		r, ctx := c.newRestorers(), context.Background()
+		c.eventually("the pin to go", func() error { return c.admin.client.Unpin(ctx, "all") })
+		var fill []client.Write
+		for _, key := range toBytes(r.keys) {
+			fill = append(fill, client.Put(key, []byte("good")))
 		}
-		r.end()
-	})
-}
-
-func TestLiveRestoreResumesAfterItsLastPart(t *testing.T) {
-	play(t, calm(3), func(c *cluster) {
-		r := c.newRestorers()
-		job := r.newRestore(tenantKeys, true)
-		ctx, cancel := c.admin.process.WithCancel(context.Background())
-		job.plan.Progress = func(p client.RestoredSpans) {
-			if p.Parts == 2 {
-				cancel()
+		r.mustWrite(fill...)
+		r.seen = []scanned{r.mustScan(client.AsOfNow)}
+		job := r.newRestore(tenantKeys)
+		r.mustWrite(client.DeleteSpan(tenantKeys[0]))
+		job.plan.Restore.Until = r.mustScan(client.AsOfNow).at
+		for tenant := range 4 { // the last is still in the window
+			key := func(n int) []byte { return fmt.Appendf(nil, "t/%d/%d", tenant, n) }
+			r.mustWrite(client.Put(key(0), []byte("later")), client.Put(key(1), []byte("later")))
+			r.mustWrite(client.Delete(key(1)), client.DeleteSpan(client.Span{Start: key(2), End: key(4)}))
+			if tenant < 3 {
+				c.driver.Sleep(4 * c.settings.Retention)
+				c.eventually("a full backup", func() error { return c.backUpInFull(0) })
 			}
 		}
-		r.mustWrite(client.DeleteSpan(tenantKeys[0]))
-		if r.try(ctx, c.admin, job); !errors.Is(job.err, client.ErrUnknownOutcome) {
-			c.fail("scenario", "the restore ended in %v", job.err)
+		if r.try(ctx, c.admin, job); job.err != nil || job.result.Fix.Account.Kept != 16 || job.result.To == job.plan.Restore.Until {
+			c.fail(liveRestoreRule, "it ended in %v, as %+v", job.err, job.result.Fix)
 		}
-		r.mustWrite(client.Put([]byte(r.keys[0]), []byte("later")))
-		if r.try(context.Background(), c.admin, job); job.err != nil || r.mustScan(client.AsOfNow).rows[r.keys[0]] != "later" {
-			c.fail(liveRestoreRule, "resuming ended in %v, or restored the first part again", job.err)
+		got := r.mustScan(client.AsOfNow).rows
+		for i, key := range r.keys {
+			if want := map[int]string{0: "later", 4: "good", 5: "good"}[i%6]; i < 24 && got[key] != want || i >= 24 && got[key] != "good" {
+				c.fail(liveRestoreRule, "%s is %q", key, got[key])
+			}
 		}
-		r.end()
+		r.stopBackups()
+		r.tenancy.end()
 	})
 }
 
-// The client has read and compared the keys by the time that they are erased.
+// The restore has read and staged the keys by the time that they are erased.
 func TestLiveRestoreMeetsAnErasure(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		r, erased := c.newRestorers(), client.Span{Start: []byte("t/0/"), End: []byte("t/0/5")}
-		job := r.newRestore(tenantKeys, true)
-		job.plan.Progress = func(p client.RestoredSpans) {
-			if p.Parts == 0 {
-				r.erase(c.admin, erased)
-			}
+		r, erased, erasing := c.newRestorers(), client.Span{Start: []byte("t/0/"), End: []byte("t/0/5")}, sched.NewGroup(c.driver)
+		r.damageAll()
+		erasing.Go(func() {
+			c.await(10*time.Second, func(req *pb.Request) bool { return req.GetStage().GetFix() != nil })
+			r.erase(c.newActor(), erased)
+		})
+		job := r.newRestore(tenantKeys)
+		if r.try(context.Background(), c.admin, job); job.err != nil {
+			c.fail(liveRestoreRule, "the restore ended in %v", job.err)
 		}
-		r.mustWrite(client.Put([]byte(r.keys[0]), []byte("later")))
-		if r.try(context.Background(), c.admin, job); job.err != nil || fmt.Sprint(job.result.Erased) != fmt.Sprint([]client.Span{erased}) {
-			c.fail(liveRestoreRule, "the restore ended in %v, and names %v as erased", job.err, job.result.Erased)
-		}
+		erasing.Wait()
 		r.end()
 	})
+}
+
+func (r *restorers) damageAll() {
+	var writes []client.Write
+	for _, key := range toBytes(r.keys) {
+		writes = append(writes, client.Put(key, []byte("damaged")))
+	}
+	r.mustWrite(writes...)
 }
 
 // newRestorers makes some history that only the backups still have, and pins all that follows.
 func (c *cluster) newRestorers() *restorers {
-	r := &restorers{tenancy: &tenancy{cluster: c}}
+	r := &restorers{tenancy: &tenancy{cluster: c}, restores: map[string]*liveRestore{}, history: map[string][]client.Version{}, swept: map[string]bool{}}
 	var fill []client.Write
 	for i := range 30 {
 		r.keys = append(r.keys, fmt.Sprintf("t/%d/%d", i/6, i%6))
@@ -158,9 +165,10 @@ func (c *cluster) newRestorers() *restorers {
 	}
 	r.mustWrite(fill...)
 	c.startBackups(client.BackupSchedule{Every: time.Second, FullEvery: pick(c.world, 3*time.Second, time.Hour)})
-	for range 5 {
+	for from := r.mustScan(client.AsOfNow).at; len(r.seen) < 5; from = r.seen[len(r.seen)-1].at {
 		r.write(c.admin)
 		r.seen = append(r.seen, r.mustScan(client.AsOfNow))
+		r.readHistory(from, r.seen[len(r.seen)-1].at)
 	}
 	c.driver.Sleep(5 * time.Second)
 	r.times = []client.Timestamp{r.mustScan(client.AsOfNow).at}
@@ -193,7 +201,8 @@ func (r *restorers) write(a *actor) {
 		writes = append(writes, pick(r.world, put, put, client.Delete(key), client.Add(key, 7)))
 	}
 	if r.world.OneIn(20) {
-		writes = []client.Write{client.DeleteSpan(r.anyTenant())}
+		tenant := r.anyTenant()
+		writes, r.swept[string(tenant.Start)] = []client.Write{client.DeleteSpan(tenant)}, true
 	}
 	a.sending = nil
 	_, _ = a.client.Txn(context.Background(), client.Txn{Then: writes, Tag: pick(r.world, "right", "wrong")}) // scans show what became of it
@@ -213,9 +222,7 @@ func (r *restorers) anyTenant() client.Span {
 
 func (r *restorers) erase(a *actor, span client.Span) {
 	r.asked = append(r.asked, span)
-	if _, err := a.client.Erase(context.Background(), []client.Span{span}, "asked"); err == nil {
-		r.hidden = append(r.hidden, span)
-	}
+	_, _ = a.client.Erase(context.Background(), []client.Span{span}, "asked")
 }
 
 func (r *restorers) scan(a *actor, at client.Timestamp) (scanned, error) {
@@ -236,60 +243,64 @@ func (r *restorers) mustScan(at client.Timestamp) (s scanned) {
 	return s
 }
 
-func (r *restorers) newRestore(spans []client.Span, inParts bool) *liveRestore {
-	of := pick(r.world, r.seen...)
-	job := &liveRestore{plan: client.RestorePlan{URL: backupURL, Spans: spans, At: of.at, InParts: inParts}, of: of, after: slices.Max(r.times), blamed: map[uint64]string{}}
-	r.restores = append(r.restores, job)
+func (r *restorers) newRestore(spans []client.Span) *liveRestore {
+	of, name := pick(r.world, r.seen...), r.newReason()
+	r.restores[name] = &liveRestore{of: of, plan: client.FixPlan{Spans: spans, Restore: &client.Restoration{URL: backupURL, At: of.at}, Reason: name}}
+	return r.restores[name]
+}
+
+// keepingLater says that the damage ended at some moment since.
+func (r *restorers) keepingLater(job *liveRestore) *liveRestore {
+	job.plan.Restore.Until = max(job.of.at, pick(r.world, r.seen...).at, pick(r.world, 0, slices.Max(r.times)))
 	return job
 }
 
 func (r *restorers) restoreAny(a *actor) {
 	w := r.world
 	across := []client.Span{{Start: []byte("t/1/1"), End: []byte("t/2/1")}}
-	job := r.newRestore(pick(w, tenantKeys, across, []client.Span{r.anyTenant()}, spansOf(points(some(w, r.keys, 1+w.Rand.IntN(10))...))), w.OneIn(2))
-	for range 2 {
-		ctx, cancel := a.process.WithTimeout(context.Background(), pick(w, w.Between(0, 300*time.Millisecond), 3*time.Second))
-		r.try(ctx, a, job)
-		if cancel(); job.err == nil || job.plan.Resume == "" || w.OneIn(3) {
-			return
-		}
+	job := r.newRestore(pick(w, tenantKeys, across, []client.Span{r.anyTenant()}, spansOf(points(some(w, r.keys, 1+w.Rand.IntN(10))...))))
+	if w.OneIn(2) {
+		r.keepingLater(job)
 	}
+	ctx, cancel := a.process.WithTimeout(context.Background(), pick(w, w.Between(0, 300*time.Millisecond), 3*time.Second))
+	defer cancel()
+	r.try(ctx, a, job)
 }
 
-// try starts a restore, or resumes it.
+func (r *restorers) preview(ctx context.Context, a *actor, job *liveRestore) (client.FixPlan, error) {
+	p, err := a.client.Fixes().Preview(ctx, job.plan)
+	if err != nil {
+		return job.plan, err
+	}
+	p.Close()
+	return p.Plan, nil
+}
+
 func (r *restorers) try(ctx context.Context, a *actor, job *liveRestore) {
-	plan, hidden := job.plan, slices.Clone(r.hidden)
-	plan.Progress = func(p client.RestoredSpans) {
-		if len(p.Part) > 0 {
-			job.parts = append(job.parts, p)
-		}
-		if job.plan.Progress != nil {
-			job.plan.Progress(p)
-		}
+	plan := job.plan
+	if a.sending, job.err = nil, nil; r.world.OneIn(3) {
+		plan, job.err = r.preview(ctx, a, job)
 	}
-	a.sending = nil
-	if job.result, job.err = a.client.RestoreSpans(ctx, plan); job.result.ID != "" {
-		job.plan.Resume = job.result.ID
+	if job.err == nil {
+		job.result, job.err = a.client.Fixes().Run(ctx, plan)
 	}
-	job.mayHaveWritten = job.mayHaveWritten || job.err == nil || errors.Is(job.err, client.ErrUnknownOutcome)
-	a.logf(a.address, "restore of %v as of %d: %+v %v", plan.Spans, plan.At, job.result, job.err)
-	r.checkAnswer(job, hidden, plan.Resume != "")
+	a.logf(a.address, "restore of %v by %+v: %+v %v", plan.Spans, *plan.Restore, job.result, job.err)
+	r.checkAnswer(job)
 }
 
-// end judges the restores, makes one more and takes it back, and erases the keys.
+// end judges the restores, makes one more and undoes it, and erases the keys.
 func (r *restorers) end() {
 	r.backUp()
 	r.stopBackups()
+	r.driver.Sleep(11 * time.Second) // a request of unknown outcome has then landed or expired
 	r.eventually("rewinds to end", r.endJobs)
-	r.driver.Sleep(11 * time.Second) // a write of unknown outcome has then landed or expired
 	r.mustWrite(client.Put([]byte(r.keys[len(r.keys)-1]), []byte("last")))
-	before, job := r.mustScan(client.AsOfNow), r.newRestore(tenantKeys, true)
-	r.eventually("a restore", func() error {
-		r.try(context.Background(), r.admin, job)
-		return job.err
-	})
-	r.eventually("it to be taken back", func() error {
-		_, err := r.rewind(r.admin, client.RewindPlan{Spans: tenantKeys, To: before.at, OnlyTag: job.result.Tag(), NotCounters: tenantKeys})
+	before, job := r.mustScan(client.AsOfNow), r.newRestore(tenantKeys)
+	if r.try(context.Background(), r.admin, job); job.err != nil {
+		r.fail(liveRestoreRule, "the last restore ended in %v", job.err)
+	}
+	r.eventually("it to be undone", func() error {
+		_, err := r.rewind(r.admin, client.RewindPlan{Undo: job.result.ID})
 		return err
 	})
 	r.checkEqual("taking a restore back", tenantKeys, client.AsOfNow, before)

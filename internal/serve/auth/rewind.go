@@ -11,6 +11,9 @@ import (
 // checkRewind asks for the keys that are left too, since the account shows whether its transactions wrote there.
 func checkRewind(u *User, req *pb.Request) error {
 	start := req.GetStartRewind()
+	if start.GetFix().GetRestore() != nil {
+		return admin(u, req)
+	}
 	unseen := slices.DeleteFunc(slices.Clone(start.GetLeave()), func(s *pb.Span) bool { return u.Can(pb.Grant_REWIND, s) })
 	err := cmp.Or(u.Need(pb.Grant_REWIND, start.GetSpans()...), u.Need(pb.Grant_HISTORY, unseen...))
 	if fix := start.GetFix(); err == nil && fix != nil && fix.GetRevert() == nil { // it writes values of its own, which may come from the past
@@ -22,6 +25,9 @@ func checkRewind(u *User, req *pb.Request) error {
 // checkPreview leaves the keys that are left to passPreview.
 func checkPreview(u *User, req *pb.Request) error {
 	p := req.GetPreviewRewind()
+	if p.GetFix().GetRestore() != nil {
+		return admin(u, req)
+	}
 	return u.Need(pb.Grant_HISTORY, slices.Concat(p.GetSpans(), keys.Subtract(p.GetLowered().GetSpans(), p.GetLeave()))...)
 }
 
@@ -105,6 +111,9 @@ func (u *User) seesJobsIn() []*pb.Span {
 func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	job, visible := job.CloneVT(), u.seesJobsIn()
 	u.hideOutside(job.Account)
+	if r := job.Fix.GetRestore(); r != nil && !u.Can(pb.Grant_ADMIN, everything) { // only an administrator knows where backups are
+		r.Url, job.Detail, job.Setbacks = "", "", nil
+	}
 	job.NotCounters = keys.Common(job.NotCounters, visible)
 	hidden := keys.Subtract(spans, visible)
 	foreign := u.foreign(job.AlwaysLeft)

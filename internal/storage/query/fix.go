@@ -30,6 +30,8 @@ type fixed struct {
 func (p *page) newFixer(q *pb.FixQuery, stays func(txn uint64, at int64) bool) (fixer, error) {
 	if set := q.Fix.GetSet(); set != nil {
 		return p.newSetter(q, set)
+	} else if q.Fix.GetRestore() != nil {
+		return nil, pb.Errorf(pb.Code_INVALID, "the data cannot be read as a restore would leave it; list its changes instead")
 	}
 	return p.newReverter(q, stays)
 }

@@ -22,13 +22,22 @@ func (p *page) fixChanges(q *pb.FixQuery) error {
 		if deletes, err = p.reader.FirstSpanDeletes(p.request.Spans, q.To, p.request.At, nil, limits); err != nil {
 			return err
 		}
-		p.end, walk.After = deletes.End, q.To
+		if p.end = deletes.End; !q.Changes.Values {
+			walk.After = q.To
+		}
 	}
 	err := p.each(walk, func(c *mvcc.Cursor) bool {
 		if p.size >= p.Bytes {
 			return false
 		}
 		change, newest := &pb.KeyChange{Key: bytes.Clone(c.Key())}, c.Load(c.Newest())
+		if q.Changes.Values {
+			if change.Last = writingOf(c.Newest(), newest); newest.Exists || change.Last.At > q.To {
+				change.Exists, change.Value = newest.Exists, bytes.Clone(newest.Value)
+				p.addChange(change)
+			}
+			return true
+		}
 		number, isNumber := keys.Number(newest.Exists, newest.Value)
 		if change.Number, change.Text = number, !isNumber; !q.Changes.All {
 			p.readChange(q, c, change)

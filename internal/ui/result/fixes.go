@@ -11,9 +11,10 @@ import (
 
 // FixSource says where a fix's transactions come from. Exactly one of its members is set.
 type FixSource struct {
-	Revert *FixRevert `json:"revert,omitzero"`
-	Set    *FixSet    `json:"set,omitzero"`
-	Draft  string     `json:"stored_draft,omitzero" doc:"The id of the draft."`
+	Revert  *FixRevert  `json:"revert,omitzero"`
+	Set     *FixSet     `json:"set,omitzero"`
+	Restore *FixRestore `json:"restore,omitzero"`
+	Draft   string      `json:"stored_draft,omitzero" doc:"The id of the draft."`
 }
 
 // FixRevert takes out of the present values what the chosen transactions changed.
@@ -29,19 +30,28 @@ type FixSet struct {
 	Old         client.Timestamp `json:"old,omitzero" doc:"The time as of which the variable old is read."`
 }
 
+// FixRestore makes keys what a backup has for them.
+type FixRestore struct {
+	URL   string           `json:"url" doc:"It is empty for all but administrators."`
+	At    client.Timestamp `json:"at" doc:"The backup's moment."`
+	Until client.Timestamp `json:"until,omitzero" doc:"A key that has been written after it stays."`
+}
+
 func fixSourceOf(plan client.FixPlan) FixSource {
 	list := func(names []string) []string { return append([]string{}, names...) }
 	if r := plan.Revert; r != nil {
 		return FixSource{Revert: &FixRevert{list(r.Fields), list(r.Additive)}}
 	} else if s := plan.Set; s != nil {
 		return FixSource{Set: &FixSet{list(s.Assignments), s.Where, s.Old}}
+	} else if b := plan.Restore; b != nil {
+		return FixSource{Restore: &FixRestore{b.URL, b.At, b.Until}}
 	}
 	return FixSource{Draft: plan.Stored.String()}
 }
 
 // FixAccount counts what a fix would do, or has done.
 type FixAccount struct {
-	Fixed        uint64        `json:"fixed" doc:"The chosen transactions reverted, the rows set, or the drafted transactions committed. A revert that cuts counts writes."`
+	Fixed        uint64        `json:"fixed" doc:"The chosen transactions reverted, the rows set or restored, or the drafted transactions committed. A revert that cuts counts writes."`
 	Kept         uint64        `json:"kept" doc:"Those that it leaves."`
 	Reasons      []ReasonCount `json:"reasons" doc:"Why it leaves them."`
 	Unchanged    uint64        `json:"unchanged" doc:"The rows that already have the values to be set."`

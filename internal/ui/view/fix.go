@@ -61,6 +61,13 @@ func FixClauses(plan client.FixPlan, show func(client.Timestamp) string) (clause
 		if s.Old != 0 {
 			say("with old as of %s", show(s.Old))
 		}
+	case plan.Restore != nil:
+		say("restoring them as of %s from %s", show(plan.Restore.At), cmp.Or(plan.Restore.URL, "a backup"))
+		if until := plan.Restore.Until; until != 0 {
+			say("keeping those written after %s", show(until))
+		} else {
+			say("overwriting whatever has been written since")
+		}
 	default:
 		say("by a draft whose first read was at %s", show(plan.To))
 	}
@@ -94,6 +101,8 @@ func (o FixOutcome) unit() (noun, verb string) {
 	switch r := o.Plan.Revert; {
 	case o.Plan.Set != nil:
 		return "row", tense("changes", "changed")
+	case o.Plan.Restore != nil:
+		return "key", tense("restores", "restored")
 	case r == nil:
 		return "drafted transaction", tense("commits", "committed")
 	case r.Cut:
@@ -118,7 +127,9 @@ func (o FixOutcome) Lines() (lines []string) {
 	} else {
 		say("It %s nothing.", tense("changes", "changed"))
 	}
-	if a.Unchanged > 0 {
+	if a.Unchanged > 0 && o.Plan.Restore != nil {
+		say("%s %s as in the backup already.", text.Count(a.Unchanged, "key"), tense(pluralOf(a.Unchanged, "is", "are"), pluralOf(a.Unchanged, "was", "were")))
+	} else if a.Unchanged > 0 {
 		say("%s %s those values already.", text.Count(a.Unchanged, "row"), tense(pluralOf(a.Unchanged, "has", "have"), "had"))
 	}
 	if a.Kept > 0 {
@@ -179,6 +190,8 @@ func FixReason(reason client.FixReason, plan client.FixPlan) string {
 	switch drafted := plan.Stored.Given(); {
 	case drafted && reason == client.Overwritten:
 		return "a key has been written since the draft read it"
+	case plan.Restore != nil && reason == client.Overwritten:
+		return "it has been written or deleted since the damage"
 	case plan.Revert != nil && plan.Revert.Cut && reason == client.OnlyAdds:
 		return "it is an add, which is never reverted apart from its transaction"
 	case drafted && reason == client.EarlierFix:

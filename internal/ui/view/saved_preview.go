@@ -27,7 +27,7 @@ func Save(ctx context.Context, p *client.Preview) (string, error) {
 
 // SaveFix is Save for a fix.
 func SaveFix(ctx context.Context, p *client.FixPreview) (string, error) {
-	if p.Account.Writes() == 0 {
+	if p.Account.Writes() == 0 || p.Plan.Restore != nil {
 		return p.Plan.Preview, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, saveTime)

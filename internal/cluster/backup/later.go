@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/ebbkv/ebb/internal/base/hlc"
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// A restore that keeps what was written after the damage must know which keys have changed since. The ranges have forgotten any
+// deletion that has left the window. The backups have it, though perhaps in a later chain than the one that is restored.
+
+// findLater finds files that have every change to some spans within a time. It takes full backups where it can, since they are fewer.
+func (d Destination) findLater(ctx context.Context, cluster uint64, q *pb.LaterWrites, spans []*pb.Span) (*pb.LaterWrites, error) {
+	found, err := d.contents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	chains, err := d.chains(ctx, found)
+	if err != nil {
+		return nil, err
+	}
+	later := &pb.LaterWrites{After: q.After, UpTo: q.UpTo}
+	for from := q.After; from < q.UpTo; {
+		var chain *pb.BackupChain
+		upTo := q.UpTo
+		for _, c := range chains {
+			if c.From > from {
+				upTo = min(upTo, c.From)
+			} else if c.Newest.At > from {
+				chain = c
+			}
+		}
+		if chain == nil {
+			return nil, pb.Errorf(pb.Code_CONFLICT, "no backup at %s holds the time from %s to %s, so what was deleted after the damage is not known; restore without saying when that ended",
+				d.url, hlc.Format(from), hlc.Format(upTo))
+		} else if chain.Newest.Full > from {
+			upTo = chain.Newest.Full
+		}
+		last, err := d.covering(ctx, chain.Newest, upTo)
+		if err != nil {
+			return nil, err
+		} else if last.Cluster != cluster {
+			return nil, pb.Errorf(pb.Code_CONFLICT, "the backups at %s are another cluster's, so what this one deleted after the damage is not known; restore without saying when that ended", d.url)
+		}
+		manifests, err := d.manifestsOfSpans(ctx, last.Id, spans)
+		if err != nil {
+			return nil, err
+		}
+		for _, m := range manifests {
+			if m.Id.At > from {
+				later.Files = append(later.Files, m.Files...)
+			}
+		}
+		from = last.Id.At
+	}
+	return later, nil
+}
+
+// readLater adds the later changes to a page, which it may have to cut short.
+func (j *Jobs) readLater(ctx context.Context, from Destination, req *pb.ReadBackup, page *pb.BackupRows) error {
+	p := &rowPage{spans: keys.Subtract(req.Spans, page.Erased), at: req.Later.UpTo, after: req.Later.After, room: j.pageRoom(), end: page.Resume}
+	if err := p.addFiles(ctx, from, req.Later.Files); err != nil {
+		return err
+	}
+	for _, v := range p.versions {
+		page.LaterKeys = append(page.LaterKeys, &pb.KeyChange{Key: v.key, Last: v.by})
+	}
+	page.Resume, page.LaterSpans = p.end, p.deleted
+	return nil
+}
+
+// addDeleted notes the span deletes of a file that were made or switched in the page's time.
+func (p *rowPage) addDeleted(file *pb.Span, pieces []*pb.DeletedSpan) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, d := range pieces {
+		times := append([]int64{d.By.GetAt()}, d.Switched...)
+		i := slices.IndexFunc(times, func(at int64) bool { return at > p.after && at <= p.at })
+		if i < 0 {
+			continue
+		}
+		for _, s := range keys.Clip(keys.Clip(p.spans, file), &pb.Span{Start: d.Start, End: d.End}) {
+			p.deleted = append(p.deleted, &pb.KeyChange{Key: slices.Clone(s.Start), End: slices.Clone(s.End), Span: true, Last: writingOf(times[i], d.By)})
+		}
+	}
+}
+
+// writingOf copies from a block, whose memory is used again.
+func writingOf(at int64, v *pb.KeyVersion) *pb.Writing {
+	return &pb.Writing{At: at, Tag: strings.Clone(v.GetTag()), User: strings.Clone(v.GetUser())}
+}
