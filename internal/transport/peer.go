@@ -58,7 +58,6 @@ type peer struct {
 	// conn has the calls. Until it is up, none of them has been delivered.
 	conn    *conn
 	up      bool
-	reached bool      // it has been up
 	alias   bool      // the node advertises another address
 	down    *pb.Error // if set, why calls are refused
 	early   bool      // the dial that set down began before the pool knew its cluster
@@ -182,6 +181,8 @@ func (p *peer) take(id uint64) (call, bool) {
 
 // run keeps a connection up for as long as the address is in use.
 func (p *peer) run() {
+	p.pool.inUse.Add(1)
+	defer p.pool.inUse.Add(-1)
 	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done(), p.pool.dialHold)
 	p.dialled.Store(true)
 	for lost := now(); ; {
@@ -212,10 +213,6 @@ func (p *peer) greeting() *pb.Greeting {
 func (p *peer) welcomed(welcome *pb.Welcome, setup, _ time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.reached {
-		p.reached = true
-		p.pool.reached.Add(1)
-	}
 	p.up, p.down, p.alias = true, nil, welcome.Address != "" && welcome.Address != p.address
 	p.silence.connected(now(), setup)
 }
@@ -300,9 +297,7 @@ func (p *peer) retire() bool {
 	}
 	if len(p.calls) == 0 && now()-p.used > wantedFor {
 		p.retired = true
-		if p.pool.peers.Delete(p.address); p.reached {
-			p.pool.reached.Add(-1)
-		}
+		p.pool.peers.Delete(p.address)
 	}
 	return p.retired
 }

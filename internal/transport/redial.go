@@ -34,7 +34,7 @@ func (p *Pool) patience(role pb.Greeting_Role) time.Duration {
 	if role == pb.Greeting_NEIGHBOUR {
 		return leastPatience
 	}
-	return min(max(time.Duration(p.reached.Load())*patienceShare, leastPatience), mostPatience)
+	return min(max(time.Duration(p.inUse.Load())*patienceShare, leastPatience), mostPatience)
 }
 
 // redialPause returns how long to wait before dialling an address that has been unreachable for so long.

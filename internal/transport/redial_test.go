@@ -36,8 +36,7 @@ func TestClientOfManyNodesKeepsToOneSlowAttempt(t *testing.T) {
 	t.Parallel()
 	l, pool := listen(t), newPool(t)
 	for range mostPatience / patienceShare {
-		_, address := serve(t, 1<<20, Caller{Handle: echo})
-		eventually(t, "a node answers", func() bool { return do(pool, address, get([]byte("k"))).Error == nil })
+		do(pool, listen(t).Addr().String(), &pb.Request{TimeoutMs: 1}) // a new client has yet to reach any of them
 	}
 	began := time.Now()
 	pool.Send(l.Addr().String(), get([]byte("k")), func(*pb.Response) {})
@@ -72,7 +71,7 @@ func TestASilentConnectionIsUsedAgainOnceItAnswers(t *testing.T) {
 		}}, nil
 	}
 	pool := newPool(t)
-	pool.reached.Add(300) // for patience with a slow test machine
+	pool.inUse.Add(300) // for patience with a slow test machine
 	answered(t, pool, address, get([]byte("before")))
 	resp := do(pool, address, get([]byte("queued")))
 	close(drained)
