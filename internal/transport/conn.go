@@ -217,14 +217,14 @@ func (c *conn) Output(buf []byte) []byte {
 func (c *conn) refill() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.queueChunks(); !c.markWrite() {
-		return false
-	}
-	c.sending, c.queue, c.next = c.queue, c.sending[:0], 0
 	if c.paused && c.unsent.Load() < maxUnsent {
 		c.paused = false
 		(*c.socket.Load()).Resume()
 	}
+	if c.queueChunks(); !c.markWrite() {
+		return false
+	}
+	c.sending, c.queue, c.next = c.queue, c.sending[:0], 0
 	return len(c.sending) > 0
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/transport/credit"
+	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 func TestCallsShareAWriteWhileEarlierOnesAreOverdue(t *testing.T) {
@@ -122,5 +123,34 @@ func TestAMarkArrivesAsItWasSent(t *testing.T) {
 	}
 	if w := c.flow.window; c.lull() != 16*queue || w.Due(now()-time.Minute) || !w.Due(now()+time.Second) || w.Grant(now()).Seen != 7 {
 		t.Errorf("the window is %+v", w)
+	}
+}
+
+// pausedSocket notes whether it is read.
+type pausedSocket struct {
+	neglectedSocket
+	paused bool
+}
+
+func (s *pausedSocket) Pause()  { s.paused = true }
+func (s *pausedSocket) Resume() { s.paused = false }
+
+// Nothing is left to write by then, and nothing can be until more is read.
+func TestACallerIsReadAgainOnceItHasTakenItsAnswers(t *testing.T) {
+	value := make([]byte, maxFrame/2)
+	answer := func(req *pb.Request, done func(*pb.Response)) { done(valueResponse(req.Id, value)) }
+	node, s := newSession(NewMemory(plenty), Caller{Handle: answer}, false).conn, new(pausedSocket)
+	node.useCredits(0, nil, nil)
+	node.socket.Store(new(socket.Conn(s)))
+	for range maxUnsent / len(value) {
+		if err := node.Receive(frames(kindMessage, get([]byte("k")))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !s.paused {
+		t.Fatal("a caller that takes no answers is still read")
+	}
+	if taken := len(output(node)); taken < maxUnsent || s.paused {
+		t.Errorf("the caller has taken %d bytes, and paused is %v", taken, s.paused)
 	}
 }

@@ -11,6 +11,9 @@ func init() {
 		{name: "an end goes on writing into a queue", unit: "TestCallsShareAWriteWhileEarlierOnesAreOverdue", edits: []edit{
 			{"transport.markWrite", "f.window.Open(at, f.urgent)", "true"},
 		}},
+		{name: "a caller is read again only with the next write", unit: "TestACallerIsReadAgainOnceItHasTakenItsAnswers", edits: []edit{
+			{"transport.refill", "c.paused &&", "c.paused && len(c.queue) > 0 &&"},
+		}},
 		{name: "credits never run out", unit: "TestFleetWithLittleRoomRecovers", unitIn: "harness/sim", edits: []edit{
 			{"transport/credit.Open", "ungranted < writes", "writes > 0"},
 		}},
