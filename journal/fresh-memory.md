@@ -20,18 +20,21 @@ A node with 1 GiB or more also has the kernel map its code and constants in huge
 
 ## Figures
 
-The builds are switches in "Trial: gets in fresh memory, and the heap in huge pages from the start", and each row adds to the one above. They ran in turn on a crowded machine, so only the counts are firm.
+The builds are switches in "Trial: gets in fresh memory, and the heap in huge pages from the start" (`055e4f08`), and each row adds to the one above. They ran in turn, three times on a machine of their own and four times on a crowded one.
 
 ```sh
-go run -C bench . -systems ebb -runs 1 -scale 0.05 -step 2s 3x2/billing,gets/steady
+go run -C bench . -systems ebb -runs 1 -scale 0.1 -step 2s 3x2/billing/steady
 ```
 
-| Build | Billing, µs an operation | Its allocations | Gets alone, µs | Their allocations, with packets |
+| Build | Billing, µs an operation | On the crowded machine, at half the scale | Allocations | Those of gets alone, with packets |
 |---|---|---|---|---|
-| Fresh memory | 144, 133, 128, 136 | 17.1 | 67, 70, 60, 85 | 9.3 |
-| **Used again** | 122, 137, 129, 130 | 13.8 | 56, 69, 60, 69 | 5.3 |
-| **Code in huge pages** | 126, 131, 122, 116 | | 65, 64, 62, 69 | |
-| The heap too, which does not ship | 116, 123, 118, 112 | | 67, 60, 66, 56 | |
+| `8a50ef5f` | 139, 128, 111 | | 18.2 | |
+| Fresh memory | 129, 99, 114 | 144, 133, 128, 136 | 17.1 | 9.3 |
+| **Used again** | 132, 100, 118 | 122, 137, 129, 130 | 13.9 | 5.3 |
+| **Code in huge pages** | 115, 104, 118 | 126, 131, 122, 116 | | |
+| The heap too, which does not ship | 115, 112, 105 | 116, 123, 118, 112 | | |
+
+**Only the counts are firm. Neither change has shown a gain in CPU beyond the noise.** Over all seven turns, using memory again was cheaper in two, and huge pages for the code in four. The profile allows the first about 2% of this mix, which runs of two seconds cannot see. Longer ones should decide whether either stays.
 
 ## Not built
 
@@ -39,7 +42,7 @@ go run -C bench . -systems ebb -runs 1 -scale 0.05 -step 2s 3x2/billing,gets/ste
 |---|---|
 | Use the decoded request and its key again too | That is the rest: four allocations, of about 550 bytes. Logins, queues, relays and the filling of the cache can all hold a request past its answer. One mistake would serve another caller's key, and the simulator does not run a connection's decoding loop. |
 | Encode the answer in the replica | Every layer above adds a field to it, so each would need a second form. |
-| The heap in huge pages, touched at the start | It gains the most, but only in a node that is busy from its start. Go gives idle memory back, and the next touch then [stalls for milliseconds](stalls.md). [Merging pages later](cheaper-transactions.md#huge-pages-lost) stalls too. Keeping them means turning off the collector's pacing, so that every idle node holds all of its `--memory`. That is reasoned from the runtime's design, and was not tried. |
+| The heap in huge pages, touched at the start | It seems to gain a few per cent, but only in a node that is busy from its start. Go gives idle memory back, and the next touch then [stalls for milliseconds](stalls.md). [Merging pages later](cheaper-transactions.md#huge-pages-lost) stalls too. Keeping them means turning off the collector's pacing, so that every idle node holds all of its `--memory`. That is reasoned from the runtime's design, and was not tried. |
 
 ## Wrong guesses
 

@@ -118,7 +118,7 @@ Keys in flight cost 0.01 to 0.03 echoes a call, far less than I had feared. **Th
 | Offers to only four timekeepers | 205, 161, 206 | 2.56, 1.71, 3.07 | 7.0, 4.9, 8.0 |
 | Through relays | 207, 199, 210 | 2.24, 1.85, 2.59 | 6.4, 5.4, 7.2 |
 
-Alone that is about 0.90, and 0.78 of the release, where the target was 0.6. Twelve nodes still send 2 messages a call for their rounds, and neither way of sending fewer saved any CPU.
+Alone that is about 0.90, and 0.78 of the release, where the target was 0.6. A later series of `055e4f08`, on a quieter host, had 0.86: 181, 185 and 175 against 234, 206 and 211. A get's p50 was 1.66, 1.86 and 1.74 ms, against 1.99, 1.73 and 1.85. Twelve nodes still send 2 messages a call for their rounds, and neither way of sending fewer saved any CPU.
 
 ## Wrong guesses
 
