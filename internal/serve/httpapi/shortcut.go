@@ -2,16 +2,20 @@ package httpapi
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/polledhttp"
 )
 
-// A shortcut serves current gets and transactions on the poller's threads, with the handlers' own steps.
+// A shortcut serves current gets and transactions on the poller's threads, with the handlers' own steps. A scan gets a goroutine.
 //
 // It admits nobody and refuses nothing. It takes a request only if the handler has admitted one with the same credentials on that
 // connection, and if every step up to sending it to a range succeeds without waiting. Any other goes to the handler from the start.
@@ -49,7 +53,7 @@ type admission struct {
 	head    head
 }
 
-// callHeaders are the others that the two operations read.
+// callHeaders are the others that its operations read.
 var callHeaders = [...]string{sentHeader, timeoutHeader, keyHeader, askRouteHeader}
 
 // NewShortcut returns one that has admitted nobody.
@@ -114,7 +118,6 @@ func (s *Shortcut) admit(r *polledhttp.Request) *admission {
 	if a == nil || !a.still() {
 		return nil
 	}
-	a.request.Method = r.Method
 	for i, name := range callHeaders {
 		if had := a.values[i][0] != ""; had && values[i] == "" {
 			delete(a.request.Header, name)
@@ -126,13 +129,23 @@ func (s *Shortcut) admit(r *polledhttp.Request) *admission {
 	return a
 }
 
-var getOperation, txnOperation = operationOf("get"), operationOf("txn")
-
-func operationOf(id string) func() *operation {
-	return sync.OnceValue(func() *operation {
-		return &operations[slices.IndexFunc(operations, func(op operation) bool { return op.id == id })]
-	})
+// shortOperation is one that shortcuts serve. take reports whether it has started a call.
+type shortOperation struct {
+	*operation
+	method string
+	url    *url.URL
+	take   func(*shortCall, *polledhttp.Request) bool
 }
+
+var shortOperations = sync.OnceValue(func() (short []shortOperation) {
+	takes := map[string]func(*shortCall, *polledhttp.Request) bool{"get": (*shortCall).takeGet, "txn": (*shortCall).takeTxn, "scan": (*shortCall).takeScan}
+	for i, op := range operations {
+		if method, path, _ := strings.Cut(op.pattern, " "); takes[op.id] != nil {
+			short = append(short, shortOperation{&operations[i], method, &url.URL{Path: path}, takes[op.id]})
+		}
+	}
+	return short
+})
 
 // shortCall is a call that a shortcut serves.
 type shortCall struct {
@@ -144,21 +157,20 @@ type shortCall struct {
 
 // Take is polledhttp.Options.Shortcut.
 func (s *Shortcut) Take(r *polledhttp.Request) (took bool) {
-	op, start := getOperation(), (*shortCall).takeGet
-	if r.Method == http.MethodPost && r.Path == Prefix+"txn" {
-		op, start = txnOperation(), (*shortCall).takeTxn
-	} else if r.Method != http.MethodGet || r.Path != Prefix+"get" {
+	i := slices.IndexFunc(shortOperations(), func(op shortOperation) bool { return op.method == r.Method && op.url.Path == r.Path })
+	if i < 0 {
 		return false
 	}
-	a := s.admit(r)
+	op, a := shortOperations()[i], s.admit(r)
 	if a == nil {
 		return false
 	}
+	a.request.Method, a.request.URL = op.method, op.url
 	c := &shortCall{caller: s.caller, head: &a.head}
-	c.Config, c.DB, c.op, c.r, c.ctx = s.config, s.config.Connect(a.request), op, a.request, a.request.Context()
+	c.Config, c.DB, c.op, c.r, c.ctx = s.config, s.config.Connect(a.request), op.operation, a.request, a.request.Context()
 	c.loan.memory = c.Bodies
 	c.Running.Add(1)
-	if took = start(c, r); took {
+	if took = op.take(c, r); took {
 		c.Taken.Add(1)
 	} else {
 		c.end()
@@ -201,6 +213,27 @@ func (c *shortCall) takeTxn(r *polledhttp.Request) bool {
 			c.send(http.StatusOK, in.FirstKey(), 0, func(dst []byte) []byte { return appendJSON(dst, out) })
 		}
 	})
+}
+
+func (c *shortCall) takeScan(r *polledhttp.Request) bool {
+	in := new(scanParams)
+	if len(r.Body) > 0 || c.readQuery(r.Query, in) != nil || c.limit() != nil {
+		return false
+	}
+	c.ctx = route.WithPermits(c.ctx, &c.Permits)
+	go func() {
+		var body []byte
+		page, err := withErased(&c.call, in, (*call).scan)
+		if err == nil {
+			body, err = json.Marshal(page)
+		}
+		if err != nil {
+			c.fail(nil, err)
+		} else {
+			c.sendLong(http.StatusOK, nil, len(body)+1, func(dst []byte) []byte { return append(dst, body...) })
+		}
+	}()
+	return true
 }
 
 func (c *shortCall) fail(key []byte, err error) {

@@ -102,6 +102,9 @@ func TestShortcutGivesTheHandlersBytes(t *testing.T) {
 			{1, 422, txn, `{"then":[{"delete":"k"}]}`, "Idempotency-Key: used"},
 			{1, 412, txn, `{"if":[{"absent":"text"}],"then":[{"delete":"k"}]}`, ""},
 			{1, 400, txn, `{"then":[{"add":"text","amount":"1"}]}`, ""},
+			{1, 200, "GET /v1/scan?prefix=te&prefix=bi", "", ""},
+			{1, 400, "GET /v1/scan?prefix=t&all=true", "", ""},
+			{0, 400, "GET /v1/scan?prefix=", "", ""},
 			{0, 200, get + "text&as_of=now", "", ""},
 			{0, 200, txn, `{"reads":[{"key":"text"}],"then":[{"delete":"k"}]}`, ""},
 			{0, 400, get + "text&asof=1", "", ""},
@@ -150,9 +153,10 @@ func TestShortcutKeepsEachRequestToItsOwnRights(t *testing.T) {
 		want(`"user":"ann"`, "GET /v1/get?key=a/1", "", root)
 		want(`"code":"denied"`, "GET /v1/get?key=b/1", "", ann)
 		want(`"code":"denied"`, "POST /v1/txn", `{"then":[{"put":"a/2","value":""},{"delete":"b/1"}]}`, ann)
+		want(`"code":"denied"`, "GET /v1/scan?prefix=b/", "", ann)
 		want("401 Un", "GET /v1/get?key=b/1", "", "Authorization:")
 	}
-	if taken := a.shortcuts(); taken != 13 {
+	if taken := a.shortcuts(); taken != 16 {
 		t.Errorf("the shortcut took %d", taken)
 	}
 	check(t, a.db.DropUser(t.Context(), "ann"))

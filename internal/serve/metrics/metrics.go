@@ -110,7 +110,7 @@ func (out sink) process(s State) {
 	out.add("connections", "Open connections from clients and nodes.", float64(s.Connections))
 	out.add("request_memory_bytes", "Memory held by requests in progress and responses not yet sent.", float64(s.HeldBytes))
 	out.add("busy_total", "Times that the node had so much waiting that it told clients to hold requests back.", float64(s.Store.GetBusy()))
-	out.add("http_shortcut_total", "HTTP gets and transactions that were served without a goroutine.", float64(s.Shortcuts))
+	out.add("http_shortcut_total", "HTTP gets, scans and transactions that were served by the cheaper way, for open connections.", float64(s.Shortcuts))
 	out.add("refused_total", "Requests refused because the node was overloaded.", float64(s.Refused+s.Store.GetRefused()))
 	if !s.CertExpires.IsZero() {
 		out.add("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(s.CertExpires.Unix()))

@@ -13,7 +13,7 @@ import (
 // localBytes bounds the requests that localNetwork serves. Memory for those is never awaited.
 const localBytes = 256 << 10
 
-// localNetwork carries the requests of the HTTP API's users. Small gets and transactions for this node skip its connection to itself,
+// localNetwork carries the requests of the HTTP API's users. Gets, lists and small transactions for this node skip its connection to itself,
 // and pass the same checks. It keeps and modifies the requests.
 type localNetwork struct {
 	*transport.Pool
@@ -29,9 +29,15 @@ func (f *front) newLocalNetwork() *localNetwork {
 var errNoAnswer = pb.Errorf(pb.Code_INTERRUPTED, "no answer in time")
 
 func (n *localNetwork) Send(address string, req *pb.Request, done func(*pb.Response)) {
-	if address != n.address || req.Relay || req.GetTxn() == nil && len(req.GetGet().GetKeys()) != 1 || !n.serve(req, done) {
+	if address != n.address || req.Relay || !isCommon(req) || !n.serve(req, done) {
 		n.Pool.Send(address, req, done)
 	}
+}
+
+// isCommon is true of requests whose answers the API counts against its memory as they arrive, as a session would.
+func isCommon(req *pb.Request) bool {
+	page := req.GetPage()
+	return req.GetTxn() != nil || len(req.GetGet().GetKeys()) == 1 || page.GetRows() != nil && page.Limit > 0
 }
 
 // serve reports whether there was room for the request.
