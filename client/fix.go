@@ -164,8 +164,10 @@ func (p FixPlan) Choice() RewindPlan {
 func (p FixPlan) check() error {
 	sources := slices.DeleteFunc([]bool{p.Revert != nil, p.Set != nil, p.Restore != nil, p.Draft != nil, p.Stored.Given()}, func(given bool) bool { return !given })
 	switch filtered := !p.Filter.Empty(); {
+	case len(sources) != 1 && p.Restore != nil:
+		return errorf(ErrInvalid, "a restore neither reverts nor sets fields, and takes no draft")
 	case len(sources) != 1:
-		return errorf(ErrInvalid, "a fix has just one of these: something to revert, fields to set, a backup, or a draft")
+		return errorf(ErrInvalid, "a fix has just one of these: something to revert, fields to set, or a draft")
 	case p.Restore != nil && (filtered || p.To != 0 && p.At == 0):
 		return errorf(ErrInvalid, "a restore takes no filter, and no time but those of its backup and of the damage")
 	case p.Revert != nil && !filtered:
