@@ -15,6 +15,9 @@ func init() {
 		{name: "live restore: a span delete in the backups is no change", scenario: later, edits: []edit{
 			{"cluster/backup.readLater", "p.end, p.deleted", "p.end, nil"},
 		}},
+		{name: "live restore: an idle range has no keys", scenario: storm, edits: []edit{
+			{"kv/replica.hasNothingFor", " && !c.Values", ""},
+		}},
 		{name: "live restore: the oldest version of a key counts", scenario: storm, edits: []edit{
 			{"cluster/backup.merge", "cmp.Compare(b.at, a.at)", "cmp.Compare(a.at, b.at)"},
 		}},

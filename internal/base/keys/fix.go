@@ -3,6 +3,7 @@ package keys
 import (
 	"cmp"
 	"crypto/sha256"
+	"io/fs"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -89,6 +90,12 @@ func checkRestore(r *pb.FixRestore, to int64) error {
 	return CheckBackupURL(r.Url)
 }
 
+// AreBackupFiles reports whether a request describes files that lie within a destination. later may be nil.
+func AreBackupFiles(files []*pb.BackupFile, later *pb.LaterWrites) bool {
+	return (later == nil || later.After > 0 && later.UpTo >= later.After) &&
+		!slices.ContainsFunc(slices.Concat(files, later.GetFiles()), func(f *pb.BackupFile) bool { return f.GetSpan() == nil || !fs.ValidPath(f.Name) })
+}
+
 const maxBackupURL = 1000
 
 // CheckBackupURL refuses what cannot be a backup's URL.
@@ -133,7 +140,9 @@ func OldestOfFix(f *pb.Fix, to int64) int64 { return min(to, cmp.Or(f.GetSet().G
 
 func checkFixQuery(q *pb.FixQuery) error {
 	switch {
-	case q.GetChanges() != nil:
+	case q.GetFix() == nil:
+		return invalid("the query lacks its fix")
+	case q.Changes != nil:
 		return checkTime(q.To)
 	case q.GetFix().GetDraft() != nil:
 		return invalid("the ranges know nothing of a draft")
@@ -172,8 +181,10 @@ func CheckFixWork(w *pb.FixWork) error {
 		return len(g.GetWrites()) == 0 || len(g.Transactions) == 0 || !TransactionSet(g.Transactions).Valid()
 	}) {
 		return invalid("a group of the fix has no keys, or malformed ids")
-	} else if w.GetQuery().GetFix().GetRestore() != nil && w.Backup == nil {
-		return invalid("a part of a restore needs its files")
+	} else if w.Query.GetChanges() != nil || w.Refresh && len(w.Groups) == 0 || (w.Refresh || w.Since != 0) && w.Stage == nil {
+		return invalid("a part of a fix has fields that do not go together")
+	} else if w.Query.GetFix().GetRestore() != nil && (w.Backup == nil || len(w.Groups) > 0 || !AreBackupFiles(w.Backup.Files, w.Backup.Later)) {
+		return invalid("a part of a restore needs its spans and its files")
 	} else if w.At <= 0 || w.Stage != nil && (w.Stage.Fix == nil || w.Query.GetFix().GetJob() == 0) {
 		return invalid("a part of a fix needs its timestamp, and only a fix that has started can stage it")
 	}

@@ -2,8 +2,6 @@ package kinds
 
 import (
 	"cmp"
-	"io/fs"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -16,15 +14,14 @@ func init() {
 		Sender: Operators, Service: Member, Effect: noEffect, Duration: always(Long),
 		Check: func(req *pb.Request) error {
 			f := req.GetFindBackup()
-			return cmp.Or(keys.CheckBackupURL(f.GetUrl()), keys.CheckSpans(f.GetSpans()), require(req, f.GetAt() >= 0))
+			return cmp.Or(keys.CheckBackupURL(f.GetUrl()), keys.CheckSpans(f.GetSpans()), require(req, f.GetAt() >= 0 && keys.AreBackupFiles(nil, f.GetLater())))
 		},
 	})
 	define[pb.Request_ReadBackup](Kind{
 		Sender: Operators, Service: Member, Effect: noEffect, Duration: always(Long),
 		Check: func(req *pb.Request) error {
 			r := req.GetReadBackup()
-			whole := r.GetAt() > 0 && !slices.ContainsFunc(r.Files, func(f *pb.BackupFile) bool { return f.GetSpan() == nil || !fs.ValidPath(f.Name) })
-			return cmp.Or(keys.CheckBackupURL(r.GetUrl()), keys.CheckSpans(r.GetSpans()), require(req, whole))
+			return cmp.Or(keys.CheckBackupURL(r.GetUrl()), keys.CheckSpans(r.GetSpans()), require(req, r.GetAt() > 0 && keys.AreBackupFiles(r.Files, r.Later)))
 		},
 	})
 	define[pb.Request_RecordRestore](Kind{

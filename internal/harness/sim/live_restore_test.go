@@ -296,6 +296,7 @@ func (r *restorers) end() {
 	r.eventually("rewinds to end", r.endJobs)
 	r.mustWrite(client.Put([]byte(r.keys[len(r.keys)-1]), []byte("last")))
 	before, job := r.mustScan(client.AsOfNow), r.newRestore(tenantKeys)
+	job.plan.Restore.Until = pick(r.world, 0, before.at) // since when every range has been idle
 	if r.try(context.Background(), r.admin, job); job.err != nil {
 		r.fail(liveRestoreRule, "the last restore ended in %v", job.err)
 	}

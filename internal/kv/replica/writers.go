@@ -99,7 +99,7 @@ func (cl *ChangeLog) hasNothingFor(p *pb.Page) bool {
 		return q.WritesIn.GetWhere() == "" && (last <= q.WritesIn.GetAfter() || !q.WritesIn.GetUnchosen() && !by.mayChoose(q.WritesIn.GetFilter(), q.WritesIn.GetAfter()))
 	case *pb.Page_Fix:
 		if c := q.Fix.GetChanges(); c != nil {
-			return !c.All && last <= q.Fix.To
+			return !c.All && !c.Values && last <= q.Fix.To
 		}
 		return q.Fix.GetRule().Selective() && !by.mayChoose(q.Fix.Rule.Filter, q.Fix.To)
 	case *pb.Page_Chains:
