@@ -141,7 +141,10 @@ func testOperations(t *testing.T, c *cluster) {
 	} {
 		allows(what, test.allowed, func(kv *clientv3.Client) error { return errorOf(kv.Do(ctx, test.op)) })
 		allows(what+" in a transaction", test.allowed, func(kv *clientv3.Client) error { return errorOf(kv.Txn(ctx).Then(test.op).Commit()) })
-		if c.gateway == nil { // a gateway has the nodes check what it sends them, and this is not sent
+		allows(what+" in the branch that a compare rules out", strings.ReplaceAll(test.allowed, "writer", ""), func(kv *clientv3.Client) error {
+			return errorOf(kv.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision("a/never"), "=", 0)).Else(test.op).Commit())
+		})
+		if c.gateway == nil { // without compares that branch can never run, so a gateway does not send it to be checked
 			allows(what+" in the branch not taken", test.allowed, func(kv *clientv3.Client) error { return errorOf(kv.Txn(ctx).Else(test.op).Commit()) })
 		}
 	}

@@ -25,6 +25,11 @@ func (c *call) run(p *plan) (*pb.TxnResult, error) {
 	// In etcd, a revision that cannot be read fails the call before its branch writes, but only if that
 	// branch is taken. So the past is read first, and a branch that failed to read it is sent empty.
 	thenErr, otherwiseErr := c.readPast(p.then), c.readPast(p.otherwise)
+	for _, err := range [...]error{thenErr, otherwiseErr} {
+		if pb.Is(err, pb.Code_DENIED) { // a gateway learns only now what a node knows before it runs anything
+			return nil, err
+		}
+	}
 	if thenErr == nil {
 		addBranch(t, &t.Then, p.then)
 	}
