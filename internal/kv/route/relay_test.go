@@ -26,6 +26,26 @@ func TestALeaderOutOfReachIsRelayedToUntilTheLinkIsBack(t *testing.T) {
 	})
 }
 
+// A relayed write goes on when its relay fails, and applies once when its answer is lost.
+func TestRelayedWritesApplyOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range seeds(20) {
+		run(t, seed, 1, func(f *fake) {
+			f.cut = map[uint32]bool{1: true}
+			f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.Relay && req.GetTxn() != nil && f.w.OneIn(3) }
+			const writes = 100
+			for i := range writes {
+				f.succeeds(f.put(f.ctx, key(i)))
+				f.require(len(f.versions[string(key(i))]) == 1, "%s was written twice", key(i))
+				if via := f.r.link(1).relay().node; via != 0 && i%10 == 0 {
+					f.cut = map[uint32]bool{1: true, via: true}
+				}
+			}
+			f.require(count(f, func(req *pb.Request) bool { return req.Relay && req.GetTxn() != nil }) > writes, "no relayed write was sent again")
+		})
+	}
+}
+
 func TestARequestToOneNodeFindsARelay(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		f.cut = map[uint32]bool{4: true}
