@@ -10,6 +10,9 @@ import (
 // exactPatience is how long a summary that may be estimated is first given to be exact.
 const exactPatience = 2 * time.Second
 
+// countPatience is how long such a preview waits for the count of transactions that also wrote outside its spans.
+const countPatience = 8 * time.Second
+
 // summarizeSoon returns an exact summary, unless it may estimate and that would take long.
 func summarizeSoon(ctx context.Context, c *Client, mayEstimate bool, sum func(ctx context.Context, estimate bool) (Summary, error)) (Summary, error) {
 	if mayEstimate {

@@ -326,8 +326,14 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 	}
 	question := p.meant.question(at)
 	question.AcceptOldHistory = p.Plan.AcceptOldHistory
-	result, err := p.client.askPreview(ctx, question)
-	if errors.Is(err, ErrLimit) && !p.meant.selective() {
+	asking := ctx
+	if p.Plan.MayEstimate && !p.meant.selective() { // the count is then only for a warning, which can say that there is none
+		var cancel context.CancelFunc
+		asking, cancel = p.client.rt.WithTimeout(ctx, countPatience)
+		defer cancel()
+	}
+	result, err := p.client.askPreview(asking, question)
+	if (errors.Is(err, ErrLimit) || err != nil && asking.Err() != nil && ctx.Err() == nil) && !p.meant.selective() {
 		return true, nil
 	}
 	p.lastChosen = Timestamp(result.GetAccount().GetLastChosen())
