@@ -5,6 +5,9 @@ func init() {
 		{name: "fix: there is no round inside the fence", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.Advance", "if len(written) == 0 {", "if len(written) == 0 || fenced {"},
 		}},
+		{name: "fix: a plan trusts the fences of an attempt that failed", unit: "TestFixSeesAWriteBehindALapsedFence", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.Advance", "if len(s.unread) > 0 {", "if false {"},
+		}},
 		{name: "fix: a row that has come to stay is not retracted", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix/work.go", "if !done[string(k.Key)] && !shared(k) {", "if false {"},
 		}},

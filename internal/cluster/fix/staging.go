@@ -33,6 +33,9 @@ type Staging struct {
 	erased   []*pb.Span
 	source   *source
 	follower follower
+	// unread has the watched keys that the last round took on trust, and readAt is when they were last read.
+	unread []*pb.Span
+	readAt int64
 }
 
 // follower is what a coordinator must remember of a plan in order to keep it up to date.
@@ -92,17 +95,33 @@ func (s *Staging) Begin(ctx context.Context, at int64) error {
 }
 
 // Advance brings the plan up to a timestamp, by which only some of the watched keys may have changed.
-// If they are fenced, the timestamp must be before the commit.
+// If they are fenced, the timestamp must be before the commit. Only the commit proves that the others' fences stood until then.
+// So a further call, which means that there was none, first reads those.
 func (s *Staging) Advance(ctx context.Context, at int64, written []*pb.Span, fenced bool) error {
 	if len(written) == 0 {
 		return nil
 	}
-	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, source: s.source, staging: s, since: s.At, fenced: fenced}
+	if len(s.unread) > 0 {
+		if err := s.follow(ctx, s.readAt, s.At, s.unread, false); err != nil {
+			return err
+		}
+		s.unread = nil
+	}
+	err := s.follow(ctx, s.At, at, written, fenced)
+	if err == nil {
+		s.unread, s.readAt, s.At = keys.Subtract(s.Watched, written), s.At, at
+	}
+	return err
+}
+
+// follow is one round, which takes what has happened to some spans between two timestamps.
+func (s *Staging) follow(ctx context.Context, since, at int64, spans []*pb.Span, fenced bool) error {
+	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, source: s.source, staging: s, since: since, fenced: fenced}
 	var changes []*pb.KeyChange
 	var uncounted error
 	counting := sched.NewGroup(p.Runtime) // beside the listing, so that it adds no round trip
 	counting.Go(func() { uncounted = p.nextRound(ctx) })
-	erased, err := p.listChanges(ctx, written, s.At, &pb.ChangesQuery{Units: s.spec.Fix.GetDraft() != nil}, func(c *pb.KeyChange) { changes = append(changes, c) })
+	erased, err := p.listChanges(ctx, spans, since, &pb.ChangesQuery{Units: s.spec.Fix.GetDraft() != nil}, func(c *pb.KeyChange) { changes = append(changes, c) })
 	counting.Wait()
 	switch {
 	case uncounted != nil:
@@ -113,8 +132,5 @@ func (s *Staging) Advance(ctx context.Context, at int64, written []*pb.Span, fen
 		return errErased
 	}
 	slices.SortStableFunc(changes, func(a, b *pb.KeyChange) int { return bytes.Compare(a.Key, b.Key) })
-	if err = s.follower.follow(ctx, p, changes); err == nil {
-		s.At = at
-	}
-	return err
+	return s.follower.follow(ctx, p, changes)
 }

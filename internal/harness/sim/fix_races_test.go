@@ -70,6 +70,15 @@ func (s startingAt) Send(address string, req *pb.Request, done func(*pb.Response
 
 // beforeFixCommits runs a fix on the leader of "c0". It calls f once that has staged everything, and before it has fenced another node's keys.
 func (o *office) beforeFixCommits(plan client.FixPlan, f func()) client.Rewind {
+	job := o.whileFixFences(plan, 400*time.Millisecond, f)
+	if job.Attempt != 1 {
+		o.fail("scenario", "the fix did not meet the change inside its fence: %+v", job.Setbacks)
+	}
+	return job
+}
+
+// whileFixFences is beforeFixCommits for an f that may cost the fix its attempt.
+func (o *office) whileFixFences(plan client.FixPlan, delay time.Duration, f func()) client.Rewind {
 	sent, held, lag := o.driver.NewSignal(), false, o.network.Lag
 	o.network.Lag = func(req *pb.Request) time.Duration {
 		if fences := req.GetPrepare().GetLock().GetFence().GetPlan() != 0; !fences && lag != nil {
@@ -79,7 +88,7 @@ func (o *office) beforeFixCommits(plan client.FixPlan, f func()) client.Rewind {
 		}
 		held = true
 		sent.Notify()
-		return 400 * time.Millisecond
+		return delay
 	}
 	admin := o.admin.client
 	o.admin.client = client.Over(o.admin.process, startingAt{o.admin, o.replicasOf("c0")[0]}, client.Options{Endpoints: endpointsIn(o.cluster)})
@@ -88,10 +97,7 @@ func (o *office) beforeFixCommits(plan client.FixPlan, f func()) client.Rewind {
 		o.fail("scenario", "the fix fenced nothing on another node")
 	}
 	f()
-	if job = o.awaitFix(job.ID); job.Attempt != 1 {
-		o.fail("scenario", "the fix did not meet the change inside its fence: %+v", job.Setbacks)
-	}
-	return job
+	return o.awaitFix(job.ID)
 }
 
 func (o *office) expect(job client.Rewind, fixed uint64, reason client.FixReason, wanted map[string]string) {
@@ -165,6 +171,30 @@ func TestFixSeesWhatHappensAsItCommits(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { playCalmOffice(t, script) })
 	}
+}
+
+// The clock jumps, so the fence of "c0" lapses and lets a write through. The last round still runs, and reads only "g0".
+func TestFixSeesAWriteBehindALapsedFence(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("good", putSheet("g0", sheet{}))
+		o.commit("bad", putSheet("c0", sheet{F: 1}))
+		o.commit("bad", putSheet("g0", sheet{F: 1}))
+		job := o.whileFixFences(o.revertOf("bad"), 800*time.Millisecond, func() {
+			o.commit("good", putSheet("g0", sheet{F: 1, G: 2}))
+			for _, m := range o.machines {
+				m.clock.Offset += 4 * time.Second
+			}
+			if err := o.stepClock(4 * time.Second); err != nil {
+				o.fail("scenario", "stepping the clock: %v", err)
+			}
+			o.commit("good", putSheet("c0", sheet{F: 1, G: 2}))
+		})
+		if job.Attempt == 1 {
+			o.fail("scenario", "no fence lapsed")
+		}
+		edited := string(encodeSheet(sheet{G: 2}))
+		o.expect(job, 2, 0, map[string]string{"c0": edited, "g0": edited})
+	})
 }
 
 // A copy of the first piece arrives once its row has been staged again.
