@@ -41,7 +41,7 @@ The hosts withheld 7% of the median server's CPU, but over a tenth on 8 to 13 se
 | Its p99 is over 500 ms for | 3 s, and the run's last 2 s | 4 s | Never |
 | 1,000 new clients begin at the full rate: failed calls; the slowest | 0; 1.8 s | **33; 10 s.** In a second run 0; 2.7 s | 0; 0.7 s |
 | Nodes' CPU for a call, in the calm | 273 µs | 272 µs | 259 µs, with the faults |
-| Nodes' packets to each other for a call, in the calm | 1.23 | 0.77 | 0.78, with the faults |
+| Replication packets for a call, in the calm | 1.23 | 0.77 | 0.78, with the faults |
 | TCP segments a second, in and out: the median server; the busiest | 93,000; 134,000 | 83,000; 114,000 | 74,000; 102,000 |
 
 ![0.5.0: a zone is cut off from 44 to 64 s, and every client restarts at 95 s.](slice-of-thirty-six-release.svg)
