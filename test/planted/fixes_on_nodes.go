@@ -8,6 +8,9 @@ func init() {
 		{name: "fix: a plan trusts the fences of an attempt that failed", unit: "TestFixSeesAWriteBehindALapsedFence", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.Advance", "if len(s.unread) > 0 {", "if false {"},
 		}},
+		{name: "fix: a drafted add does not mind a put", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix/draft_plan.go", "!k.guarded && c.Replaced != nil", "false"},
+		}},
 		{name: "fix: a row that has come to stay is not retracted", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix/work.go", "if !done[string(k.Key)] && !shared(k) {", "if false {"},
 		}},

@@ -162,6 +162,11 @@ func TestFixSeesWhatHappensAsItCommits(t *testing.T) {
 			job := o.beforeFixCommits(client.FixPlan{Draft: d}, func() { o.commit("good", putSheet("g0", sheet{})) })
 			o.expect(job, 0, client.Overwritten, map[string]string{"c0": sound})
 		},
+		"a put of a key that a draft adds to": func(o *office) {
+			d := o.draftOf(client.DraftTxn{ReadAt: o.start, Writes: []client.Write{putSheet("c0", sheet{F: 1}), client.Add([]byte("h0"), 7)}})
+			job := o.beforeFixCommits(client.FixPlan{Draft: d}, func() { o.commit("good", client.Put([]byte("h0"), []byte("100"))) })
+			o.expect(job, 0, client.Overwritten, map[string]string{"c0": sound, "h0": "100"})
+		},
 		"a span delete over a key to revive": func(o *office) {
 			o.commit("good", putSheet("g0", sheet{}))
 			o.commit("bad", putSheet("c0", sheet{F: 1}), client.Delete([]byte("g0")))
