@@ -79,6 +79,34 @@ It now rests for four of its own rounds, and a ping is put off behind a queue. W
 
 A simulator with room to spare proved nothing: with 120%, the lost zone passed while the real test failed 28,000 calls. And its pings at first lacked the transport's back-off, which made a jam that I chased for two steps.
 
+## The ordinary path
+
+`go run -C bench . -systems ebb -runs 1 -scale 0.1 -step 2s 3x2,12x2/billing/steady` ran four times on each build in turn: the commit before `60f10a3b`, and that with only these changes. The host left just the last pair alone.
+
+| | Before | After |
+|---|---|---|
+| Three nodes: CPU, µs an operation; a get's p50 and p99, ms | 110; 1.36, 3.10 | 100; 1.33, 3.06 |
+| Twelve nodes | 193; 1.64, 6.78 | 176; 1.60, 5.15 |
+| Threads' sleeps an operation, on three and on twelve | 1.31, 1.89 | 1.14, 1.46 |
+
+The gain is probably spacing's `getsockopt`, which has gone. On three nodes the sleeps fell in all four pairs.
+
+| The other runs on twelve nodes | The host withheld | A get's p50 and p99, ms |
+|---|---|---|
+| Before | 10%; 32%; 50% | 2.0, 14; 1.8, 4.5; 5.5, 26 |
+| After | 48%; 64%; 70% | 11, 1,106; 33, 144; 41, 244 |
+
+They are not comparable, but they are a warning. A node that lacks CPU reads all its neighbours late, which is a queue to its gauge, and a p99 of 1.1 s is the longest rest. A resting client does not hear that the queue has gone.
+The next thing to try is a rest no longer than the queue has lasted, or the kernel's time of arrival in place of the time of reading.
+
+## The finished code
+
+| Test | Runs | Failed calls | Well from second |
+|---|---|---|---|
+| The squeeze | 2 | 503; 482 | 22; 22 |
+| Overlapping faults | 2 | 2,039; 1,177 | 25; 20 |
+| The lost zone | 2 | 0; 0 | The second run had a p99 of 1.2 s in second 28, with four times as much work as cores. |
+
 ## What is left
 
 On 300 keys, the real lost zone still fails hundreds to thousands of calls. No leader is lost. But the clients take 10,000 of the 12,000 packets, since TCP acknowledges both halves of any call that takes over 40 ms. The nodes' hops then take 20 to 40 ms, and keys with seven writes a second fall behind their locks.
