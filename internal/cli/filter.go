@@ -39,14 +39,16 @@ func (a *app) unquoteWriters(cmd *cobra.Command) error {
 	}
 	for _, flag := range []string{"only-tag", "tag-prefix", "only-user"} {
 		if f := cmd.Flags().Lookup(flag); f != nil && f.Changed {
-			values := f.Value.(pflag.SliceValue)
-			names := values.GetSlice()
+			names, replace := []string{f.Value.String()}, func(names []string) error { return f.Value.Set(names[0]) }
+			if values, repeatable := f.Value.(pflag.SliceValue); repeatable {
+				names, replace = values.GetSlice(), values.Replace
+			}
 			for i := range names {
 				if err := unquote(flag, &names[i]); err != nil {
 					return err
 				}
 			}
-			if err := values.Replace(names); err != nil {
+			if err := replace(names); err != nil {
 				return err
 			}
 		}
