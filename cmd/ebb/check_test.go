@@ -2,7 +2,11 @@
 
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+)
 
 // awaitCheck is a shell command that waits until a check's JSON matches a pattern.
 func awaitCheck(name, pattern string) string {
@@ -27,6 +31,8 @@ func TestCheckLeadsFromABadDeployToItsRepair(t *testing.T) {
 	s.run("%s/v1/breaks?name=tax", asUser("certs/root.token")).says(`"key":"invoice/1"`, `"tag":"v2"`, `"complete":true`)
 	s.run("%s/console/checks?name=tax", asUser("certs/root.token")).says("invoice/1 fails", "Preview a repair")
 	s.run("%s/console/", asUser("certs/root.token")).says("Checks broken in this time")
+	s.run(`ebb check breaks tax --quoted --only-tag '"v2"'`).says("invoice/1 fails")
+	s.run("ebb check breaks tax --only-tag payments").says("no such breaks")
 	for _, format := range []string{"", "--json"} {
 		s.run("ebb check breaks tax %s >breaks; ebb fix --all --transactions-from breaks --revert --dry-run", format).says("1 chosen transaction")
 	}
@@ -59,4 +65,17 @@ func TestCheckKeepsToItsOwnersRights(t *testing.T) {
 	s.run("ebb check add mine --prefix own/ --require 'value > 0'; %s", awaitCheck("mine", "v3"))
 	s.run("ebb erase --key own/1 --reason asked --yes; ebb check breaks mine").says("own/2")
 	s.run("ebb check breaks mine --json 2>/dev/null").lacks("own/1")
+}
+
+// A bad deploy that is still running writes as soon as the restored cluster serves, which is before any node has taken the check up.
+func TestRestoredCheckJudgesTheFirstWrites(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
+	s.run("ebb check add positive --prefix n/ --require 'value > 0' --freeze-after 1; ebb put n/1 0 --tag v1; ebb put n/1 1; ebb backup run $ROOT/b")
+
+	s, _ = startWithRoot(t, root, devcluster.Options{Nodes: 1, Unformed: true})
+	s.run("ebb init --restore $ROOT/b; ebb put n/2 0 --tag v2; %s", awaitCheck("positive", `frozen_at\|"withheld":true`))
+	s.run("ebb check breaks positive").says("n/2").lacks("n/1")
+	s.exits(1, "ebb put n/3 1 --tag v2").says("check/positive/v2")
 }

@@ -75,11 +75,12 @@ func (r *run) update(name string, change func(*meta.Tx, *pb.CheckStatus) error) 
 
 // begin takes the check over.
 func (r *run) begin(name string) error {
-	err := r.update(name, func(tx *meta.Tx, status *pb.CheckStatus) error {
+	err := r.update(name, func(tx *meta.Tx, status *pb.CheckStatus) (err error) {
 		if p := status.Progress; p.Checked == 0 { // a restore or a recovery has brought back only the declaration
-			p.Checked, p.SkippedAfter, p.SkippedUntil = tx.Now(), status.Check.Added, tx.Now()
+			p.Checked, err = broughtBackAt(tx, name)
+			p.SkippedAfter, p.SkippedUntil = status.Check.Added, p.Checked
 		}
-		return nil
+		return err
 	})
 	if err != nil {
 		return err
@@ -89,6 +90,16 @@ func (r *run) begin(name string) error {
 		r.sums = newSums()
 	}
 	return nil
+}
+
+// broughtBackAt returns when a restore or a recovery brought a check's declaration back. Clients may have been writing since.
+func broughtBackAt(tx *meta.Tx, name string) (int64, error) {
+	declared, err := tx.Get(BackedUp + name)
+	if err != nil {
+		return 0, err
+	}
+	recovery, err := tx.LastRecovery()
+	return max(declared.At, recovery.GetAt()), err
 }
 
 // save commits an outcome, with the records of the freezes that it calls for.
