@@ -10,7 +10,7 @@ func init() {
 		inChecksum("only the writes are counted", "slices.ContainsFunc(c[:],", "slices.ContainsFunc(c[:1],"),
 		inChecksum("a transaction in the left keys counts", "inSpans.times(size) == all.times(each) && ", ""),
 		inChecksum("a whole transaction passes for two halves", "each > size/2", "each > 0"),
-		inRule("a checksum's short transactions pass for whole", round, "p.Rule.GetUndoes() == 0 || txns.Short", "txns.Short"),
+		inPlan("a checksum's short transactions pass for whole", "TestARewindOfTransactionsThatAllWroteOutsideIsRefused", round, "p.Rule.GetUndoes() == 0 || txns.Short", "txns.Short"),
 		inRule("a checksum's batches are counted twice", round, "p.keepAlone(part, r.summedWhole)", "p.keepAlone(part, false)"),
 		inPlan("a checksum's slice is counted again when it is held", "TestHoldingSlicesAfterAChecksumCountsNothingAgain", "cluster/repair/slices.go", "if summed[i].round.summedWhole {", "if false {"),
 	)

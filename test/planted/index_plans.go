@@ -8,7 +8,9 @@ func init() {
 	faults = append(faults,
 		inRule("an add's base of 0 is taken for a number", chains, " && x.beneath != 0:", ":"),
 		inRule("a key's first put is taken to create it", chains, "case c.isOld():", "case false:"),
-		inRule("a chain from the index misses a forgotten rewind", rewinds, "(after >= x.forgotten || upTo <= after) && ", ""),
+		fault{name: "repair: a chain from the index misses a forgotten rewind", unit: "TestAChainHasARewindThatTheIndexHasForgotten", unitIn: "storage/mvcc", edits: []edit{
+			{rewinds, "(after >= x.forgotten || upTo <= after) && ", ""},
+		}},
 		inRule("a chain from the index starts above an earlier rewind's time", rewinds, "lowest = min(lowest, r.marker.To)", "_ = r"),
 		inRule("the new half of a split has no chunks, and no gap", split, "if !copied[name] {", "if true {"),
 		inRule("a slice counts the writes at its start", "storage/query/census.go", "q.SliceAfter < at &&", "q.SliceAfter <= at &&").

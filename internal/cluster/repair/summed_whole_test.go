@@ -38,3 +38,15 @@ func TestAListingAfterAChecksumHasTheLeftKeys(t *testing.T) {
 		}
 	}
 }
+
+// Only an undo may take it from a checksum that all its transactions are short.
+func TestARewindOfTransactionsThatAllWroteOutsideIsRefused(t *testing.T) {
+	t.Parallel()
+	s, to := invoices(t, 2000)
+	p := s.plan(to, pb.Rule_KEEP, counters)
+	p.Leave = nil // so each has one of its four writes outside
+	p.env.SliceWrites, p.env.CensusWrites = 1000, 10
+	if s.round(p, 1); p.Account().Outside != 1980 || p.Refusal(nil) == nil {
+		t.Errorf("the account is %v, and the refusal %v", p.Account(), p.Refusal(nil))
+	}
+}

@@ -199,3 +199,28 @@ func TestOnlyAnAwaitedWalkReadsAheadOnASlowDisk(t *testing.T) {
 		}
 	}
 }
+
+func TestAChainHasARewindThatTheIndexHasForgotten(t *testing.T) {
+	f := newFixture(t)
+	x, err := OpenIndex(2, nil, 1, 1)
+	f.must(err)
+	f.commit(func(b *Batch) {
+		for i, v := range []Stored{{Exists: true, Value: []byte("bad"), Count: 1}, {RewoundTo: 1}} {
+			b.Write(User, []byte("k"), int64(2+i), v)
+			x.Add([]byte("k"), int64(2+i), &v)
+		}
+	})
+	x.LastRewound(3)
+	f.view = View{Span: everything[0], Threshold: 1, Rewound: 3, Index: *x}
+	var switched int64
+	f.read(func(r *Reader) {
+		_, err := r.Each(Walk{Spans: everything, After: 1, UpTo: 9, Chains: true, Budget: 1000}, func(c *Cursor) bool {
+			switched = c.Chain(1, 9).LastSwitch()
+			return true
+		})
+		f.must(err)
+	})
+	if switched != 3 {
+		t.Errorf("the chain's last switch is at %d", switched)
+	}
+}
