@@ -99,6 +99,26 @@ func (u *User) hideOutside(a *pb.Account) {
 	}
 }
 
+// hideBackup drops a restore's URL, and what may quote it. Only an administrator knows where backups are.
+func (u *User) hideBackup(job *pb.Job) {
+	if r := job.GetFix().GetRestore(); r != nil && !u.Can(pb.Grant_ADMIN, everything) {
+		r.Url, job.Detail, job.Setbacks = "", "", nil
+	}
+}
+
+// withoutBackups is for a user who may see all else of the jobs in an answer.
+func (u *User) withoutBackups(resp *pb.Response, err error) (*pb.Response, error) {
+	if err != nil || u.Can(pb.Grant_ADMIN, everything) {
+		return resp, err
+	}
+	resp = resp.CloneVT()
+	u.hideBackup(resp.GetJob())
+	for _, job := range resp.GetJobs().GetJobs() {
+		u.hideBackup(job)
+	}
+	return resp, nil
+}
+
 // listedSpans is how many of a job's spans are shown, unless all are asked for.
 const listedSpans = 4
 
@@ -111,9 +131,7 @@ func (u *User) seesJobsIn() []*pb.Span {
 func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	job, visible := job.CloneVT(), u.seesJobsIn()
 	u.hideOutside(job.Account)
-	if r := job.Fix.GetRestore(); r != nil && !u.Can(pb.Grant_ADMIN, everything) { // only an administrator knows where backups are
-		r.Url, job.Detail, job.Setbacks = "", "", nil
-	}
+	u.hideBackup(job)
 	job.NotCounters = keys.Common(job.NotCounters, visible)
 	hidden := keys.Subtract(spans, visible)
 	foreign := u.foreign(job.AlwaysLeft)
@@ -145,7 +163,7 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 // vetGetRewind looks first, so that it never waits for a job that u may not see.
 func vetGetRewind(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 	if canAny(u, toSeeJobs, everything) {
-		return node.pass()
+		return u.withoutBackups(node.pass())
 	}
 	spans, err := node.spansOf(req.GetGetRewind().GetId())
 	if err != nil {
@@ -164,7 +182,7 @@ func vetGetRewind(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 // vetRewinds lists the jobs as far as u may see them. A short page means the end, so it reads on until it has a full one.
 func vetRewinds(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 	if canAny(u, toSeeJobs, everything) {
-		return node.pass()
+		return u.withoutBackups(node.pass())
 	}
 	const maxPage = 1000
 	limit := int(min(cmp.Or(req.GetListRewinds().GetLimit(), maxPage), maxPage))

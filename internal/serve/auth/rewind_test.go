@@ -92,3 +92,35 @@ func TestHiddenLeftKeysDoNotHideAnAccount(t *testing.T) {
 		t.Errorf("the user is shown %v", job)
 	}
 }
+
+func TestOnlyAnAdministratorIsToldWhereARestoreRead(t *testing.T) {
+	job := &pb.Job{Id: 1, Spans: prefixes("a/"), SpanCount: 1, Detail: "s3://secret lacks a file",
+		Fix: &pb.Fix{Source: &pb.Fix_Restore{Restore: &pb.FixRestore{Url: "s3://secret"}}}}
+	node := func(req *pb.Request, done func(*pb.Response)) {
+		if list := req.GetListRewinds(); list == nil {
+			done(&pb.Response{Result: &pb.Response_Job{Job: job}})
+		} else if list.Before == 0 {
+			done(&pb.Response{Result: &pb.Response_Jobs{Jobs: &pb.JobList{Jobs: []*pb.Job{job}}}})
+		} else {
+			done(new(pb.Response))
+		}
+	}
+	for _, prefix := range []string{"a/", ""} {
+		for _, right := range []pb.Grant_Right{history, rewind, adminOf} {
+			c := newCluster(t)
+			c.users = []*pb.User{record("u", prefix, right)}
+			session, err := c.guard.Login(new(tls.ConnectionState), "u")
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, req := range []*pb.Request{request(&pb.GetRewind{Id: 1}), request(new(pb.ListRewinds))} {
+				answer := make(chan *pb.Response, 1)
+				session.Restrict(node)(req, func(resp *pb.Response) { answer <- resp })
+				got := (<-answer).String()
+				if !strings.Contains(got, "restore") || strings.Contains(got, "secret") != (prefix == "" && right == adminOf) {
+					t.Errorf("with %v over %q, %v is answered with %s", right, prefix, req, got)
+				}
+			}
+		}
+	}
+}
