@@ -1867,7 +1867,7 @@ type Response struct {
 	Date int64 `protobuf:"varint,8,opt,name=date,proto3" json:"date,omitempty"`
 	// The request's clock is a time that its range's leader has not reached. The sender should fall back to this response's.
 	SenderAhead bool `protobuf:"varint,9,opt,name=sender_ahead,json=senderAhead,proto3" json:"sender_ahead,omitempty"`
-	// A replica kept this FindLeader for an election before it refused it, so the delay says nothing of the network. Only release 0.5.0 reads it.
+	// A replica kept this FindLeader for an election before it refused it, so the delay says nothing of the network.
 	Kept bool `protobuf:"varint,771,opt,name=kept,proto3" json:"kept,omitempty"`
 	// A gateway has passed the request on, or tried to. So a failure is not that of the way to the gateway.
 	Gateway bool `protobuf:"varint,104,opt,name=gateway,proto3" json:"gateway,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 func TestAProbeSlowsDownInALongOutage(t *testing.T) {
@@ -20,5 +21,31 @@ func TestAProbeSlowsDownInALongOutage(t *testing.T) {
 		})
 		s.succeeds(s.get(s.within(2*outage), key(0)))
 		s.require(probes < 30 && s.w.Now() < healed+1500*time.Millisecond, "it sent %d probes in the second half, and ended %v after the election", probes, s.w.Now()-healed)
+	})
+}
+
+func TestProbeThatAReplicaKeptDoesNotMakeAClientRest(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.load(5, time.Second)
+		usual, began := s.delay, s.w.Now()
+		var kept *pb.Request
+		elected := sched.Forever
+		s.delay = func(req *pb.Request) time.Duration {
+			if kept == nil && req.GetFindLeader() != nil && s.w.Now() > began+time.Second {
+				kept, elected = req, s.w.Now()+100*time.Millisecond
+				return 80 * time.Millisecond
+			}
+			return usual(req)
+		}
+		s.before = func(_ uint32, req *pb.Request) *pb.Response {
+			if req.GetLookup() != nil || req.GetHello() != nil || s.w.Now() >= elected {
+				return nil
+			}
+			refusal := refuse(pb.Code_NOT_LEADER)
+			refusal.Kept = kept != nil
+			return refusal
+		}
+		s.succeeds(s.get(s.ctx, key(0)))
+		s.require(s.w.Now()-elected < 120*time.Millisecond, "the get ended %v after the election", s.w.Now()-elected)
 	})
 }

@@ -42,7 +42,7 @@ type search struct {
 	// probe is set if the call is that of a segment's probe.
 	probe   *probe
 	trouble *trouble
-	// roundBegan is when its last pause ended, on the monotonic clock, or 0.
+	// roundBegan is when its last pause ended, or a replica's wait for an election did, on the monotonic clock. It may be 0.
 	roundBegan time.Duration
 }
 
@@ -159,6 +159,9 @@ func (c *call) run(s *search) (*pb.Response, error) {
 				seg.ledBy(node)
 			}
 			return resp, nil
+		}
+		if resp.Kept {
+			s.roundBegan = c.r.rt.Mono()
 		}
 		if !c.refused(s, node, resp.Error) {
 			return nil, c.fail(resp.Error)
