@@ -21,3 +21,16 @@ Four nodes had three timekeepers, since four survive no more deaths. But any two
 
 Three remain where the zones leave no choice, as with four nodes in three zones, and the known issue with them. The cure there is to count a timekeeper as not restarted if its run record has been vouched for.
 That proof must reach back to the very life that the epoch names, and cover the epoch's own file, so it needs the model first. It was not built.
+
+## Behind a busy relay
+
+Once [relays kept in step with the beat](reads-by-round.md), their pause among 36 nodes rose from 480 to 650 µs. `now` made no second round, but waited longer for its first, and `TestNowTakesNoLongerWhileOthersWrite` failed.
+
+| Option | `now` when busy, over idle, in eight seeds | Messages for a call, in `BenchmarkMessages` |
+|---|---|---|
+| As it was | 1.12 to 1.21 | 1.78 |
+| Round the pause to the nearest fraction of a beat | 1.03 to 1.08 | 2.09 |
+| Keep in step only while the relay's node is on the beat | 1.07 to 1.19 | 1.78 |
+| **An ask that a caller waits for borrows one pause from the next round** | 0.98 to 1.05 | 1.78 |
+
+A relay's rate of rounds has the same bound as before. So a flood of such callers gains nothing.

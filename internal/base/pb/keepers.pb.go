@@ -163,7 +163,9 @@ type RoundMessage struct {
 	Covered int64                `protobuf:"varint,10,opt,name=covered,proto3" json:"covered,omitempty"`
 	Refusal RoundMessage_Refusal `protobuf:"varint,11,opt,name=refusal,proto3,enum=ebb.v1.RoundMessage_Refusal" json:"refusal,omitempty"`
 	// In an ANSWER, says that the keeper's replicas have rejoined their ranges in this life.
-	Rejoined      bool `protobuf:"varint,12,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
+	Rejoined bool `protobuf:"varint,12,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
+	// In an ASK, says that a caller waits for this round alone, as `now` does. A relay of release 0.5.0 ignores it.
+	Hurried       bool `protobuf:"varint,13,opt,name=hurried,proto3" json:"hurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,11 +284,18 @@ func (x *RoundMessage) GetRejoined() bool {
 	return false
 }
 
+func (x *RoundMessage) GetHurried() bool {
+	if x != nil {
+		return x.Hurried
+	}
+	return false
+}
+
 var File_keepers_proto protoreflect.FileDescriptor
 
 const file_keepers_proto_rawDesc = "" +
 	"\n" +
-	"\rkeepers.proto\x12\x06ebb.v1\x1a\fepochs.proto\"\x81\x04\n" +
+	"\rkeepers.proto\x12\x06ebb.v1\x1a\fepochs.proto\"\x9b\x04\n" +
 	"\fRoundMessage\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.ebb.v1.RoundMessage.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -300,7 +309,8 @@ const file_keepers_proto_rawDesc = "" +
 	"\acovered\x18\n" +
 	" \x01(\x03R\acovered\x126\n" +
 	"\arefusal\x18\v \x01(\x0e2\x1c.ebb.v1.RoundMessage.RefusalR\arefusal\x12\x1a\n" +
-	"\brejoined\x18\f \x01(\bR\brejoined\"<\n" +
+	"\brejoined\x18\f \x01(\bR\brejoined\x12\x18\n" +
+	"\ahurried\x18\r \x01(\bR\ahurried\"<\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NEWS\x10\x00\x12\a\n" +
 	"\x03ASK\x10\x01\x12\n" +

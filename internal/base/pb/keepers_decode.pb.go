@@ -33,6 +33,8 @@ func (m *RoundMessage) decode(data []byte, borrow bool) error {
 			m.Refusal = RoundMessage_Refusal(d.varint())
 		case 12:
 			m.Rejoined = d.varint() != 0
+		case 13:
+			m.Hurried = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

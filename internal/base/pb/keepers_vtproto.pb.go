@@ -35,6 +35,7 @@ func (m *RoundMessage) CloneVT() *RoundMessage {
 	r.Covered = m.Covered
 	r.Refusal = m.Refusal
 	r.Rejoined = m.Rejoined
+	r.Hurried = m.Hurried
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -75,6 +76,16 @@ func (m *RoundMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Hurried {
+		i--
+		if m.Hurried {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Rejoined {
 		i--
@@ -197,6 +208,9 @@ func (m *RoundMessage) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refusal))
 	}
 	if m.Rejoined {
+		n += 2
+	}
+	if m.Hurried {
 		n += 2
 	}
 	n += len(m.unknownFields)

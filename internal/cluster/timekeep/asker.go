@@ -164,6 +164,7 @@ func (a *asker) step(now time.Duration) {
 	f := flight{number: a.sent, id: a.newID(), sent: now, epoch: a.Epochs.Current()}
 	f.offer = a.Clock.Now()
 	m := &pb.RoundMessage{Kind: pb.RoundMessage_ASK, Id: f.id, Version: version(f.epoch), Clock: f.offer, Physical: a.Clock.Physical()}
+	m.Hurried = slices.ContainsFunc(a.waiters, func(w waiter) bool { return w.round == f.number })
 	f.widened = a.route(f, func(relay uint32) { a.post(relay, m) })
 	a.flights = append(slices.DeleteFunc(a.flights, func(old flight) bool { return now-old.sent > flightLife }), f)
 }

@@ -93,7 +93,11 @@ func (r *relay) due() time.Duration {
 	if len(r.waiting) == 0 {
 		return sched.Forever
 	}
-	return max(r.paced-(burst-1)*r.pause, r.spaced)
+	early := (burst - 1) * r.pause
+	if slices.ContainsFunc(r.waiting, ask.GetHurried) { // the next round pays for it, so the keepers get no more
+		early += r.pause
+	}
+	return max(r.paced-early, r.spaced)
 }
 
 // step starts a round if one is due.
