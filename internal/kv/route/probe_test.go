@@ -1,11 +1,13 @@
 package route
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestAProbeSlowsDownInALongOutage(t *testing.T) {
@@ -48,4 +50,44 @@ func TestProbeThatAReplicaKeptDoesNotMakeAClientRest(t *testing.T) {
 		s.succeeds(s.get(s.ctx, key(0)))
 		s.require(s.w.Now()-elected < 120*time.Millisecond, "the get ended %v after the election", s.w.Now()-elected)
 	})
+}
+
+func TestProbesAreRationedInALongOutage(t *testing.T) {
+	var verdict error
+	runSpreadOut(t, func(s *spreadOut) {
+		s.growTo(40)
+		s.load(10, 3*time.Second)
+		const ranges = 100
+		for i := range ranges {
+			s.move(key(10*i), 1, 2, 3)
+			s.succeeds(s.get(s.ctx, key(10*i)))
+			s.elect(key(10*i), 0)
+		}
+		calls := sched.NewGroup(s.rt)
+		for i := range ranges {
+			calls.Go(func() { s.succeeds(s.get(s.ctx, key(10*i))) })
+		}
+		s.rt.Sleep(3 * time.Second)
+		s.delivered = nil
+		s.rt.Sleep(3 * time.Second)
+		probes := count(s.fake, (*pb.Request).GetFindLeader)
+		// They do not hold up the failover of another range on the same nodes.
+		other := key(10 * ranges)
+		s.move(other, 1, 2, 3)
+		s.succeeds(s.get(s.within(200*time.Millisecond), other))
+		s.elect(other, 0)
+		s.rt.After(500*time.Millisecond, func() { s.elect(other, 2) })
+		s.succeeds(s.get(s.within(700*time.Millisecond), other))
+
+		healed := s.w.Now()
+		for i := range ranges {
+			s.elect(key(10*i), uint32(i%3+1))
+		}
+		calls.Wait()
+		s.require(s.w.Now() < healed+1200*time.Millisecond, "the last call ended %v after the elections", s.w.Now()-healed)
+		if probes >= 15 {
+			verdict = fmt.Errorf("%d probes were sent in 3 s", probes)
+		}
+	})
+	knownbug.Shows(t, "probes were sent", verdict)
 }
