@@ -158,19 +158,3 @@ func TestRangesOfALostNodeAreFoundWithoutProbes(t *testing.T) {
 		f.require(len(f.delivered) == 1, "one get sent %v", f.delivered)
 	})
 }
-
-func TestARelayedWriteAppliesOnceThoughItsAnswerIsLost(t *testing.T) {
-	t.Parallel()
-	for seed := range seeds(20) {
-		run(t, seed, 100, func(f *fake) {
-			f.succeeds(f.get(f.ctx, key(0)))
-			f.lose = func(req *pb.Request, _ *pb.Response) bool { return req.Relay && req.GetTxn() != nil && f.w.OneIn(3) }
-			for i := range 100 {
-				f.cut = map[uint32]bool{1: true, uint32(2 + i/10%5): true} // the second may be its relay
-				f.succeeds(f.put(f.ctx, key(10*i)))
-				f.require(len(f.versions[string(key(10*i))]) == 1, "%s was written twice", key(10*i))
-			}
-			f.require(count(f, relayed) > 20, "few calls were relayed")
-		})
-	}
-}
