@@ -13,6 +13,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/harness/shop"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 	"github.com/ebbkv/ebb/internal/harness/tier"
@@ -274,5 +275,33 @@ func TestCheckSeesAFixThatBalancesAsBalanced(t *testing.T) {
 			return err
 		})
 		o.wantWriters("cancelling")
+	})
+}
+
+// The earliest breaks of one commit may be in any bucket, so a page reads all of them, however few it is to list.
+func TestFirstBreakOfAHugeCommitIsSlowToList(t *testing.T) {
+	playChecks(t, func(o *office) {
+		o.declare(cancelling)
+		listFirstOf := func(tag string, groups int) (took time.Duration) {
+			var damage []client.Write
+			for i := range groups {
+				damage = append(damage, putNumber(fmt.Sprint("a/", tag, i), 1))
+			}
+			o.commit(tag, damage...)
+			o.caughtUp("cancelling")
+			o.must("the first break", func(ctx context.Context, c *client.Client) (err error) {
+				began := o.world.Now()
+				for _, err = range client.ChecksOf(c).Breaks(ctx, "cancelling", client.BreakOptions{Tag: tag, Limit: 1}) {
+					took = o.world.Now() - began
+				}
+				return err
+			})
+			return took
+		}
+		var verdict error
+		if small, huge := listFirstOf("small", 1), listFirstOf("huge", 60); huge > 10*small {
+			verdict = fmt.Errorf("the first break took %v, and that of a small commit %v", huge, small)
+		}
+		knownbug.Shows(t, "the first break took", verdict)
 	})
 }
