@@ -106,8 +106,9 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 }
 
 func (s *Store) holders(j *Job, w *write, m marks) (txns []*Txn) {
-	for _, x := range s.chains[w.Key] {
-		if x.at() > w.at() && j.leavesOn(x) && m.builds(x) {
+	chain := s.chains[w.Key]
+	for _, x := range chain[slices.Index(chain, w)+1:] { // a fix's adds share their timestamp
+		if j.leavesOn(x) && m.builds(x) {
 			txns = append(txns, x.unit.Txn)
 		}
 	}

@@ -10,10 +10,7 @@ import (
 
 func TestHoldOfAReadEndsByItselfAfterAnHour(t *testing.T) {
 	withOneGoodChain(t, func(r *restorers, job *liveRestore) {
-		r.eventually("a preview", func() error {
-			_, err := r.preview(context.Background(), r.admin, job)
-			return err
-		})
+		r.eventually("a preview", func() error { return r.preview(job) })
 		r.driver.Sleep(59 * time.Minute)
 		r.expireBackups()
 		if found, err := r.admin.client.ListBackups(context.Background(), backupURL); err != nil || found.Chains[0].From > job.of.at {

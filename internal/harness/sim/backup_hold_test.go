@@ -71,12 +71,9 @@ func TestRunningRestoreHoldsItsBackups(t *testing.T) {
 
 func TestPreviewHoldsItsBackupsUntilTheyAreReleased(t *testing.T) {
 	withOneGoodChain(t, func(r *restorers, job *liveRestore) {
-		r.eventually("a preview", func() error {
-			_, err := r.preview(context.Background(), r.admin, job)
-			return err
-		})
+		r.eventually("a preview", func() error { return r.preview(job) })
 		r.expireBackups()
-		if _, err := r.preview(context.Background(), r.admin, job); err != nil {
+		if err := r.preview(job); err != nil {
 			r.fail(liveRestoreRule, "the same preview now gives %v", err)
 		}
 		r.releaseBackups()

@@ -96,15 +96,15 @@ func (r *restorers) checkCommitted(job client.Rewind, asked *liveRestore, writte
 		was, is, backedUp := before.rows[key], after.rows[key], asked.of.rows[key]
 		held := until != 0 && slices.ContainsFunc(r.history[key], func(v client.Version) bool { return v.At > until && v.At < job.At })
 		switch {
-		case keys.Has(erased, []byte(key)):
-		case !keys.Has(spans, []byte(key)) || was == backedUp:
-			backedUp = was
+		case keys.Has(erased, []byte(key)) || !keys.Has(spans, []byte(key)): // which another may write at the same timestamp
+			continue
+		case was == backedUp:
 		case held, until != 0 && was == "" && is == "" && r.swept[key[:len("t/0/")]]:
 			backedUp, kept = was, append(kept, key)
 		default:
 			changed = append(changed, key)
 		}
-		if !keys.Has(erased, []byte(key)) && is != backedUp {
+		if is != backedUp {
 			r.fail(liveRestoreRule, "%s of %+v took %s from %q to %q, and not to %q; its history is %v", job.Tag(), *asked.plan.Restore, key, was, is, backedUp, r.history[key])
 		}
 	}

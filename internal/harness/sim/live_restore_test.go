@@ -267,19 +267,22 @@ func (r *restorers) restoreAny(a *actor) {
 	r.try(ctx, a, job)
 }
 
-func (r *restorers) preview(ctx context.Context, a *actor, job *liveRestore) (client.FixPlan, error) {
-	p, err := a.client.Fixes().Preview(ctx, job.plan)
-	if err != nil {
-		return job.plan, err
+func (r *restorers) preview(job *liveRestore) error {
+	p, err := r.admin.client.Fixes().Preview(context.Background(), job.plan)
+	if err == nil {
+		p.Close()
 	}
-	p.Close()
-	return p.Plan, nil
+	return err
 }
 
 func (r *restorers) try(ctx context.Context, a *actor, job *liveRestore) {
 	plan := job.plan
 	if a.sending, job.err = nil, nil; r.world.OneIn(3) {
-		plan, job.err = r.preview(ctx, a, job)
+		var p *client.FixPreview
+		if p, job.err = a.client.Fixes().Preview(ctx, plan); job.err == nil {
+			defer p.Close()
+			plan = p.Plan
+		}
 	}
 	if job.err == nil {
 		job.result, job.err = a.client.Fixes().Run(ctx, plan)
