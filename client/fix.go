@@ -213,7 +213,7 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 	if err := plan.check(); err != nil {
 		return p, err
 	}
-	if err := f.checkVersion(ctx); err != nil {
+	if err := f.checkVersion(ctx, plan); err != nil {
 		return p, err
 	}
 	if plan.Draft != nil {
@@ -260,7 +260,7 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 }
 
 // checkVersion refuses a fix before an older node can, which would only say that it does not understand.
-func (f Fixes) checkVersion(ctx context.Context) error {
+func (f Fixes) checkVersion(ctx context.Context, plan FixPlan) error {
 	if open, err := f.c.reached(ctx, pb.GateFix); open || err != nil {
 		return err
 	}
@@ -269,7 +269,11 @@ func (f Fixes) checkVersion(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return failure(ctx, resp.GetPolicy().Require(pb.GateFix, "a fix"))
+	feature := "a fix"
+	if plan.Restore != nil {
+		feature = "a restore, unless you use the ebb of release 0.5.0,"
+	}
+	return failure(ctx, resp.GetPolicy().Require(pb.GateFix, feature))
 }
 
 // checkReadable refuses a time of old values, or of a draft, as a read would. Before the cluster began, every row would seem absent.

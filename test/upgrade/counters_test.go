@@ -50,7 +50,7 @@ func TestNoRepairLeavesANumberTooLowBeforeTheUpgradeEnds(t *testing.T) {
 	repairs("t2", s.old.through(0))
 }
 
-func TestARestoreLeavesNoNumberTooLowIfTheCommandOrTheNodeIsNew(t *testing.T) {
+func TestARestoreByEitherCommandLeavesNoNumberTooLowOnNewNodes(t *testing.T) {
 	s, root := startRelease(t, release5, nodes), devtest.BackupRoot(t)
 	s.old.nameCounters()
 	s.nodeArgs = []string{"--backup-root", root}
@@ -60,17 +60,18 @@ func TestARestoreLeavesNoNumberTooLowIfTheCommandOrTheNodeIsNew(t *testing.T) {
 	}
 	s.old.run("txn", "add", "next/t7", "3", "put", "invoice/3", "due")
 	s.old.run("backup", "run", root+"/b")
+	restore := []string{"restore", root + "/b", "--prefix", "invoice/", "--at", "latest", "--yes"}
 	restoreWith := func(p program) {
 		s.old.run("txn", "del", "invoice/3", "del", "next/t7")
-		restore := []string{"restore", root + "/b", "--prefix", "invoice/", "--at", "latest", "--yes"}
 		p.wantFailure(`"next/t7" from 3 to 0`, restore...)
 		p.wantFailure("", "get", "invoice/3")
 		p.run("add", "next/t7", "3")
 		p.run(restore...)
 		p.want("due", "get", "invoice/3")
 	}
-	restoreWith(s.next)
+	s.next.wantFailure("use the ebb of release 0.5.0", restore...)
 	s.upgrade()
 	s.next.awaitHealth(newest)
 	restoreWith(s.old)
+	restoreWith(s.next)
 }
