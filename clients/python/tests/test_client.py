@@ -91,6 +91,18 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(db.add("lost", 5, idempotency_key=raised.exception.idempotency_key), 5)
         self.assertEqual(direct.get("lost")["value"], "5")
 
+    def test_error_page_of_a_proxy_is_named_by_its_status(self) -> None:
+        class Proxy(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.send_error(502)
+
+        proxy = self.enterContext(socketserver.TCPServer(("127.0.0.1", 0), Proxy))
+        threading.Thread(target=proxy.serve_forever).start()
+        self.addCleanup(proxy.shutdown)
+        db = self.enterContext(Ebb([f"http://127.0.0.1:{proxy.server_address[1]}"], timeout=1))
+        with self.assertRaisesRegex(EbbError, "status 502"):
+            db.get("any")
+
     def test_large_write_is_dated_too(self) -> None:
         dates = []
 

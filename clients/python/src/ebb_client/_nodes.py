@@ -67,6 +67,8 @@ def _failure(response: http.client.HTTPResponse) -> EbbError:
     body = response.read()
     if response.status in TOO_LARGE and "Ebb-Time" not in response.headers:
         return _too_large(f"a proxy has refused the request as too large, with status {response.status}")
+    if not body.startswith(b"{"):
+        raise ValueError(f"status {response.status}, and no answer of Ebb's")
     return EbbError(json.loads(body)["error"])
 
 
