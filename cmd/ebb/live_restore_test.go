@@ -108,6 +108,9 @@ func TestDeletedTenantIsRestoredAfterTheWindow(t *testing.T) {
 	s.run("ebb put t/a later; ebb put t/b later; ebb del t/b; ebb put t/new later; ebb backup run $ROOT/b; ebb settings --retention 3s --yes")
 	s.run("while ebb get t/a --as-of %s; do sleep 0.2; done 2>/dev/null", s.now())
 
+	s.write("keys", "t/c\nt/d, e\nt/f, g\n")
+	s.run("ebb restore $ROOT/b --keys-from keys --at %s --raise-counters --dry-run", good).says("restores 1 key", "Only the backup can have")
+
 	restore := fmt.Sprintf("ebb restore $ROOT/b --prefix t/ --at %s --until %s --yes", good, ended)
 	s.exits(2, "%s", restore).says("--raise-counters", "n/t")
 	s.exits(2, "%s --no-preview", restore).says("--raise-counters")

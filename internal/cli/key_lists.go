@@ -54,18 +54,21 @@ const lookupPatience = 2 * time.Second
 
 // checkKeys says how many of a list's keys do not exist. Any line is a valid key, so only the cluster can show that a file was
 // not what it was taken for. If no key exists, it refuses a file that looks like a table, and any file if some key is needed.
-func (a *app) checkKeys(ctx context.Context, list keyList, needed bool) error {
+func (a *app) checkKeys(ctx context.Context, list keyList, s *spanFlags) error {
 	unknown, err := bulk.UnknownKeys(ctx, a.client, list.keys, lookupPatience)
 	table := 2*list.mayBeCells > len(list.keys)
 	const advice = "If it is a table, name its column of keys with --key-column, or all its columns with --columns. If these keys are meant, add --no-verify"
 	switch name := fileName(list.path); {
-	case err != nil && table && needed:
+	case err != nil && table && s.protects:
 		return usagef("%s may be a table, and whether its lines exist as keys could not be checked: %v\n%s", name, err, advice)
 	case errors.Is(err, client.ErrDenied): // the command may need another right than to read
 	case err != nil:
 		a.notef("Not checked: whether the keys in %s exist.", name)
 	case len(unknown) == 0:
-	case len(unknown) == len(list.keys) && (table || needed):
+	case s.restores:
+		a.notef("Only the backup can have %s of the %s in %s; the first is %s",
+			text.Number(len(unknown)), text.Count(len(list.keys), "key"), name, text.Short(unknown[0], 100))
+	case len(unknown) == len(list.keys) && (table || s.protects):
 		return usagef("no key in %s exists; the first was read as %s\n%s", name, text.Short(unknown[0], 100), advice)
 	default:
 		a.notef("WARNING: there is no value and no history for %s of the %s in %s; the first is %s",

@@ -24,7 +24,7 @@ type liveRestoreFlags struct {
 }
 
 func liveRestoreCommand(a *app) *cobra.Command {
-	var f liveRestoreFlags
+	f := liveRestoreFlags{spans: spanFlags{restores: true}}
 	var how planFlags
 	cmd := &cobra.Command{
 		Use:   "restore URL SPANS --at T [--until T]",

@@ -22,6 +22,8 @@ type spanFlags struct {
 	input                  bulk.ReadOptions
 	// protects says that the command would seem to work on keys that do not exist, and leave the real ones unprotected.
 	protects bool
+	// restores says that the command brings back keys that the cluster may have forgotten.
+	restores bool
 	cmd      *cobra.Command
 }
 
@@ -67,7 +69,7 @@ func (a *app) spans(s *spanFlags) ([]client.Span, error) {
 	for _, path := range s.keysFrom {
 		list, err := a.readKeys(path, s.input)
 		if err == nil && !s.input.NoVerify {
-			err = a.checkKeys(s.cmd.Context(), list, s.protects)
+			err = a.checkKeys(s.cmd.Context(), list, s)
 		}
 		if err != nil {
 			return nil, err
