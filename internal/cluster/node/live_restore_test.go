@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -31,5 +32,23 @@ func TestOldClientReadsABackupAndHoldsItUntilItHasFinished(t *testing.T) {
 			l.must(err)
 			l.check(stored.Finished == restore.Finished && (jobs[0].Hold.Reader == "restore r1") != restore.Finished, "after %v it is %v, and holds %+v", step, stored, jobs[0].Hold)
 		}
+	})
+}
+
+func TestOldClientDoesNotStartInPartsOnceItsChainHasExpired(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines, c := l.cluster(3, client.Settings{}, "a")
+		at := l.put(c, "k", "good")
+		l.backUp(c)
+		l.driver.Sleep(5 * time.Second)
+		_, err := c.Backup(ctx, backupURL, client.BackupOptions{Full: true, Keep: time.Second})
+		l.must(err)
+		l.driver.Sleep(2 * time.Second)
+		found, err := c.ListBackups(ctx, backupURL)
+		l.check(err == nil && len(found.Chains) == 1, "the backups are %+v, %v", found, err)
+		start := &pb.RecordRestore{Step: pb.RecordRestore_START, Spans: []*pb.Span{keys.Point([]byte("k"))},
+			Restore: &pb.LiveRestore{Id: "r1", Url: pb.BackupURL(backupURL), At: int64(at), InParts: true}}
+		_, err = machines[0].node.Router().Any(ctx, &pb.Request{Op: &pb.Request_RecordRestore{RecordRestore: start}})
+		l.check(pb.Is(err, pb.Code_CONFLICT), "the start ended in %v", err)
 	})
 }
