@@ -139,8 +139,10 @@ func TestReadAcrossRangesOutlastsItsHold(t *testing.T) {
 // commitAboveSlow has a transaction commit, and be acknowledged, above the clock of a range that has only prepared it.
 func (k *skew) commitAboveSlow() {
 	k.deaf = k.deaf[:1]
+	dragged := false // an answer that is relayed passes twice
 	k.delay = func(message any) time.Duration {
-		if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil {
+		if resp, _ := message.(*pb.Response); resp.GetPrepare() != nil && !dragged {
+			dragged = true
 			k.driver.Go(k.dragAhead)
 			return 10 * time.Millisecond
 		}
