@@ -81,7 +81,7 @@ func (s *source) read(ctx context.Context, spans []*pb.Span, f func(*pb.FoundBac
 		err := f(filesOf(found, spans))
 		if !pb.Is(err, pb.Code_NOT_FOUND) {
 			return err
-		} else if none := s.next(ctx, found); isFinal(none) {
+		} else if none := s.next(ctx, found); none != nil && isFinal(none) {
 			return err
 		} else if none != nil {
 			return none

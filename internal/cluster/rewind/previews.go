@@ -94,6 +94,9 @@ func (p *previews) ask(ctx context.Context, req *pb.PreviewRewind) (*pb.Response
 	// The ranges, and by now this node too, may hide more than it knew of when it was asked.
 	erased = keys.Union(q.answer.Erased, p.erasedAmong(req.Spans, req.Leave))
 	resp := &pb.Response{Error: q.answer.Error, Result: q.answer.Result, Erased: erased}
+	if req.Fix.GetRestore() != nil && !slices.ContainsFunc(resp.GetPreview().GetLoweredNumbers(), func(n *pb.LoweredNumber) bool { return keys.Has(erased, n.Key) }) {
+		resp.Erased = keys.Common(erased, req.Spans) // it says nothing else of the keys that it leaves
+	}
 	if all := p.plans.Erased(); len(all) > 0 && resp.GetPreview().GetAccount() != nil { // it also tells of keys outside the spans
 		resp = resp.CloneVT()
 		hideErasedIn(resp.GetPreview().Account, all)

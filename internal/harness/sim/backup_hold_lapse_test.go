@@ -6,6 +6,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/ebbkv/ebb/client"
 )
 
 func TestHoldOfAReadEndsByItselfAfterAnHour(t *testing.T) {
@@ -17,6 +19,8 @@ func TestHoldOfAReadEndsByItselfAfterAnHour(t *testing.T) {
 			r.fail(liveRestoreRule, "the held chain has gone early: %+v, %v", found, err)
 		}
 		r.driver.Sleep(12 * time.Minute)
+		r.times[0] = r.mustScan(client.AsOfNow).at // the pin has ended too
+		r.pinAll()
 		if hold := r.backupHold(); hold != nil {
 			r.fail(liveRestoreRule, "the hold %+v has stayed", hold)
 		}
