@@ -27,3 +27,13 @@ At `2792d0ad`, 118 of the 127 passed, and so did copies of the seven above. Thes
 |---|---|
 | A file is cut short during its import | It is outdated. An import can now notice before its first write, and exits with 2, where the scenario expects a row. The copy accepts that only if no key exists, and also demands that the last row be whole. It passes, also when the file is cut after the first rows, which gives exit code 7 |
 | A dead range must not hold up other transfers | No write failed, but the median was 162 ms against a limit of 150, while the machine's load was 80 to 150. At a load near 60 it was 5 ms, and the control's was 3. That the load was the cause has not been shown |
+
+## A lagging replica's two splits
+
+`TestLaggingReplicaDividesInStepsBeforeItsNextSplit` began to fail in seed 1 when ranges came to settle in parallel, which only shifted the schedule. It took a half's first acknowledged entry for its beginning.
+In that seed the leader sent the first half a snapshot, which rightly waited for the division, so both halves first acknowledged together. The test failed in 10 seeds of 40.
+
+My first guess was that a handover had forced the division to finish, and I had the follower decline it. The handover was of another range, so I took that out. Losing the messages that ask for a snapshot changed nothing either.
+
+A half now begins with its first message of any kind but `MISSING`, and the gap must be 1 s, not 100 ms. With `PutsOff` always false, it fails in each of the 30 seeds in which the old test passed without that fault.
+It still fails in 6 seeds of 40, in all of which the old one failed too, having seen no entry acknowledged. Those were not traced.

@@ -65,6 +65,7 @@ func TestSplitOfManySpanDeletes(t *testing.T) {
 }
 
 // Moving the records at once would take no time here, and would stall a real node.
+// A half has begun once it says anything but that it is missing. Its first entry can come much later, behind a snapshot.
 func TestLaggingReplicaDividesInStepsBeforeItsNextSplit(t *testing.T) {
 	play(t, oneRangeFor(20*time.Second), func(c *cluster) {
 		before := c.eraseAfterManySpanDeletes()
@@ -76,7 +77,7 @@ func TestLaggingReplicaDividesInStepsBeforeItsNextSplit(t *testing.T) {
 		c.network.Divert = func(from, _ string, message any) (time.Duration, bool) {
 			p, _ := message.(*pb.Packet)
 			for _, m := range p.GetMessages() {
-				if from == lagging.address && firstHeard[m.Range] == 0 && m.Index > 0 {
+				if from == lagging.address && firstHeard[m.Range] == 0 && m.Kind != pb.RangeMessage_MISSING {
 					firstHeard[m.Range] = c.driver.Mono()
 				}
 			}
@@ -85,7 +86,7 @@ func TestLaggingReplicaDividesInStepsBeforeItsNextSplit(t *testing.T) {
 		heal()
 		c.driver.Sleep(5 * time.Second)
 		c.network.Divert = nil
-		if first, second := firstHeard[c.routeOf("f").Range.Id], firstHeard[c.routeOf("k").Range.Id]; first == 0 || second-first < 100*time.Millisecond {
+		if first, second := firstHeard[c.routeOf("f").Range.Id], firstHeard[c.routeOf("k").Range.Id]; first == 0 || second-first < time.Second {
 			c.fail("scenario", "the halves of the two splits began at %v and %v", first, second)
 		}
 		c.repairBeneathTheErasure(before)
