@@ -99,4 +99,19 @@ Twelve black boxes ran side by side, each on two cores beside two busy loops, wi
 | Release 0.5.0 | 24 of 24 failed | 6 passed, 1 failed and 5 were cut off |
 | With credits, and [news of dead nodes](news-of-dead-nodes.md) | 20 failed, and 4 were cut off | All 12 were cut off |
 
-So neither helps, as one would expect: the connections that are lost are the callers' own. Whether the last cell is a slower recovery, or only the black box's added work, was not found out. Without the busy loops, on a crowded machine, three runs that hung up served in 3 to 13 s.
+So neither helps, as one would expect: the connections that are lost are the callers' own. The last cell is explained below. Without the busy loops, on a crowded machine, three runs that hung up served in 3 to 13 s.
+
+## With deadlines, starved nodes do worse than at 0.5.0
+
+Two things make those runs longer. One is the test's new work. Its fixes leave records that a purge must see collected, and the meta range keeps a minute of history. That wait took 56 s with the fixes, and 10 and 12 s without.
+
+The other is the nodes. One black box, with its fixes, checks and live restores taken out, drove both builds with `--http --deadlines --secure --ranges 30 --duration 1s --round 8s --rate 1000 --retention 4s`. Each run had two cores, and the builds ran side by side.
+
+| | Nodes of 0.5.0 | Nodes of `6dda4d6e`, or just before |
+|---|---|---|
+| Beside two busy loops, seeds 2007 to 2010 | 4 passed, and 2 missed the demand for progress | 1 passed, 4 missed it, and 1 had not healed at 135 s |
+| On a crowded machine, seeds 2007 to 2012: seconds to heal | 1.8, 9, 4.1, 4.7, 1, 18 | 4.9, 89, 0.5, 6.5, 38, 19 |
+
+No run that was judged had a wrong answer. Six pairs are few, but both rows lean one way. The slow healings that were read all waited for a queue of rewinds of the same keys, which begin about as fast as they commit.
+
+The cause was not found. The steps of a rewind take about as long in both builds, though `later-rewinds` shows in more of the new one's. A selective rewind now also lists the jobs in each round. The comparison is not exact either: only new nodes give routes, and old ones refuse a few rewinds for a guessed counter. Next, run the same pairs without `--http`, and bisect.
