@@ -22,7 +22,7 @@ func (d *dedup) firstCopy(t *pb.Txn, id [keys.HashBytes]byte) (bool, error) {
 	if date > d.r.env.Clock.Now() {
 		return false, pb.Errorf(pb.Code_FUTURE, "the idempotency key is dated %d, which is in the future", date)
 	}
-	if _, seen := k.older[id]; keys.Trial("nodated") || seen || date <= max(d.r.lead.began, k.forgotten) {
+	if _, seen := k.older[id]; seen || date <= max(d.r.lead.began, k.forgotten) {
 		return false, nil
 	}
 	if k.newer == nil {

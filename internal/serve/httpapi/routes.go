@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/keys"
 )
 
 // Any node answers any request, but one that does not lead the key's range must pass it on. A caller that sends askRouteHeader
@@ -18,7 +17,7 @@ const (
 
 // routeOf returns the hint for a key, or "".
 func (c *call) routeOf(key []byte) string {
-	if keys.Trial("noroutes") || c.Address == "" || len(key) == 0 || c.r.Header[askRouteHeader] == nil {
+	if c.Address == "" || len(key) == 0 || c.r.Header[askRouteHeader] == nil {
 		return ""
 	}
 	db := client.Starter{Client: c.DB}

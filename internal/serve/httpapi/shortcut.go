@@ -11,7 +11,6 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/serve/polledhttp"
 )
@@ -163,7 +162,7 @@ func (s *Shortcut) Take(r *polledhttp.Request) (took bool) {
 		return false
 	}
 	op, a := shortOperations()[i], s.admit(r)
-	if a == nil || keys.Trial("noshortcut") {
+	if a == nil {
 		return false
 	}
 	a.request.Method, a.request.URL = op.method, op.url

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
@@ -117,9 +116,6 @@ type TxnResult struct {
 
 func (in *TxnRequest) txn(key string) (client.Txn, error) {
 	t := client.Txn{Tag: in.Tag, Force: in.Force, IdempotencyKey: key, ForgetFailure: in.ForgetFailure}
-	if keys.Trial("nokey") {
-		t.IdempotencyKey = ""
-	}
 	var errs [4]error
 	t.If, errs[0] = convertAll("if", in.If, (*Condition).condition)
 	t.Then, errs[1] = convertAll("then", in.Then, (*Write).write)

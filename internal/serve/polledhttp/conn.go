@@ -92,9 +92,6 @@ type Conn struct {
 // New takes a connection over, which must have no deadline. Nothing is read until Start.
 func New(raw net.Conn, options Options) *Conn {
 	c := &Conn{options: options, local: raw.LocalAddr(), remote: raw.RemoteAddr(), buffer: options.Start, in: options.Start}
-	if options.Shortcut == nil {
-		c.state = forGood
-	}
 	c.readable.L, c.sent.L = &c.mu, &c.mu
 	c.socket = socket.New(raw, protocol{c}, socket.Options{Poller: options.Poller, MostRead: mostRead, Ended: func() { c.end(nil) }})
 	return c

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/transport"
@@ -30,7 +29,7 @@ func (f *front) newLocalNetwork() *localNetwork {
 var errNoAnswer = pb.Errorf(pb.Code_INTERRUPTED, "no answer in time")
 
 func (n *localNetwork) Send(address string, req *pb.Request, done func(*pb.Response)) {
-	if keys.Trial("nolocal") || address != n.address || req.Relay || !isCommon(req) || !n.serve(req, done) {
+	if address != n.address || req.Relay || !isCommon(req) || !n.serve(req, done) {
 		n.Pool.Send(address, req, done)
 	}
 }

@@ -14,9 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/ebbkv/ebb/internal/base/descriptors"
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
-	"github.com/ebbkv/ebb/internal/serve/polledhttp"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
@@ -102,9 +100,6 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 	case string(conn.head) == http2Preface && conn.tls != nil && seat.park():
 		go p.awaitCall(conn) // without the stack that TLS has grown
 	case string(conn.head) == http2Preface:
-		if keys.Trial("etcdpoll") {
-			conn.moveTo(tcp, raw, polledhttp.Options{Poller: p.native.Poller, HungUp: func() {}}).Start()
-		}
 		p.rpc.push(conn)
 	default:
 		p.web.push(p.poll(tcp, raw, conn))

@@ -28,8 +28,10 @@ var interimAnswer = []byte("HTTP/1.1 100 ")
 // webConn is an HTTP connection that knows when its caller was last there.
 type webConn struct {
 	*sortedConn
-	tcp    kernel.Socket
+	tcp kernel.Socket
+	// polled is the connection beneath, and raw the one that it has replaced, which keeps the seat and the epoch.
 	polled *polledhttp.Conn
+	raw    net.Conn
 	// life ends when the caller hangs up.
 	life     context.Context
 	shortcut *httpapi.Shortcut
@@ -47,6 +49,9 @@ type webConn struct {
 	early     int
 	answering bool
 }
+
+func (c *webConn) LocalAddr() net.Addr { return c.raw.LocalAddr() }
+func (c *webConn) Close() error        { return c.raw.Close() }
 
 // beginRequest notes that the next thing to be written is the start of a response.
 func (c *webConn) beginRequest() {
