@@ -58,6 +58,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [fair-queues](fair-queues.md): A window for each user, and what each size costs the flood.
 - [filters-and-sums](filters-and-sums.md): Exact decimals in CEL, bounding the cost of an expression, and pacing sums.
 - [http-api](http-api.md): What the HTTP API's handlers call, its library, and its cost.
+- [http-on-the-poller](http-on-the-poller.md): Serving gets and transactions without `net/http`, dated keys, and how thin clients find leaders.
 - [transaction-functions](transaction-functions.md): One snapshot without the right to history, and a key that outlasts conflicts.
 - [receipt-keys](receipt-keys.md): Finding a caller's idempotency key whatever the transaction writes.
 - [idempotency-keys](idempotency-keys.md): Where receipts are stored, and what a resent write is told.

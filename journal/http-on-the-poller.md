@@ -1,0 +1,58 @@
+# HTTP from the poller
+
+**Problem.** Most programs use HTTP, and a call cost the servers 2.4 to 3.4 times what a Go client's does ([http-api](http-api.md#cost)). It passed through two goroutines of `net/http`, was read
+at once and not on the [beat](gathering.md), went back into its own node through a socket, met the wrong node two times in three, and looked up a receipt if it wrote.
+
+## Who parses
+
+| Option | Outcome |
+|---|---|
+| A whole HTTP server of our own | Chunked bodies, `Expect`, streams and deadlines would exist twice. Not built. |
+| Move the socket between the poller and `net/http` at each unusual request | About ten system calls each way, for every list and for every refusal under overload. Not built. |
+| Run the unchanged handler as a coroutine on the poller's thread | No logic twice, but one lock or sleep anywhere below would stop the node's loop, and the contexts and timers remain. Not built. |
+| **The poller keeps every socket, and lends `net/http` one request at a time** | Chosen. |
+
+Our parser refuses nothing. It recognises a narrow form, and anything else goes to `net/http` from its first byte. That gets a head up to an empty line, says how long the body is, and gets exactly so much.
+So it never holds a byte of the next request, and the next can be taken again. Two fuzzers compare the parser, and whole streams cut at random, with `net/http` alone.
+
+The shortcut admits nobody either. It remembers the host, token and cluster of requests that the handler has admitted on that connection, and checks only what can change: the user's standing and the node's state.
+That also keeps a gateway's blocking login off the poller. A request that fails any step before it is sent goes to the handler, so input errors are worded once. After that, `route.Starter` gives a call a goroutine only if its first try fails.
+
+A local call needed a timer of its own. The socket had supplied the try's timeout, which is what takes a call away from a node with a stalled disk.
+
+## Numbered tries, or dated keys
+
+The plan was for the Python and TypeScript clients to number their tries as Go's does, and leave no receipts. I did not build that, for three reasons.
+
+- An error of unknown outcome gives the program its key, and the manual says that the same call with that key settles it, at any time and from any process. That needs a receipt.
+- A first try reads nothing, so a proxy that sends one request to two nodes would apply it twice. Go's tries name their node, which drops copies. Behind a balancer a client cannot choose its node.
+- A node of 0.5.0 would ignore the numbers, so one call could not move between old and new nodes.
+
+The prototype had shown that the lookup was the cost, and not the write. So an automatic key now says when it was made. A leader that began before then, and does not remember the key, knows that no copy has run.
+A date that has not come is refused. So even a false date cannot let two copies run under leaders of this release: the first is stamped after it, and every later leader begins after that.
+The simulator catches both "a new leader takes an older key for new" and "every copy passes for the first".
+
+## Finding leaders
+
+A node that passed a call on names the leader and the range. A client uses that address only after a probe in the background has reached its own cluster there, so no call waits for an address that leads nowhere.
+It does so only for a node that it wants 12 times in 30 s, since a connection costs many hops, and for at most 32 nodes beside its endpoints. Those two numbers are guesses. A large cluster should use gateways.
+
+At first retries went to the leader too. A test's client then escaped the proxy that was losing its answers. That was a right answer, but a leader that has just failed a call is the worst place for the next try.
+
+Splitting TypeScript's calls by leader makes its batches small, and a batch still pays for `net/http`. So fewer than five calls go singly.
+
+## Long values
+
+For 100 KB, in one process on a crowded machine:
+
+| | Before | After |
+|---|---|---|
+| A JSON document, escaped | 300 µs | 93-113 µs |
+| The same, with a branch-free step for each byte of a word | | 205-348 µs; dropped in "docs: routes and dated keys; text: escape a word's quotes in place" |
+| Greek text | 2.2 ms | 1.0-1.5 ms |
+| Base64 | 85 µs | 40-43 µs |
+
+The handler also parsed each get's finished JSON once more, to check it. It no longer does.
+
+## Cost
+
