@@ -56,3 +56,36 @@ The handler also parsed each get's finished JSON once more, to check it. It no l
 
 ## Cost
 
+**No run on a quiet machine was made.** These ran on 32 cores at a load of 90 to 160, with three nodes of two cores, 200 ranges, and 0.5.0 and this build side by side. Each is the servers' CPU for a call, in µs.
+A starved node gathers more for each wake-up and so looks cheaper, and 0.5.0 was starved more often: its median get took up to 266 ms. Two of its runs failed. So the ratios are probably too high, but that is not shown.
+
+| | 0.5.0 | Now | Ratio of medians | Target | Allocations, before; now |
+|---|---|---|---|---|---|
+| Billing, Go client, 12,500 a second | 122, 132, 142 | 127, 129, 136 | 0.98 | | 18; 14 |
+| A request for each call | 212, 235 | 165, 171, 174 | 0.77 | 0.45 | 110; 49 |
+| That, with TLS and logins | 220, 228 | 175, 184, 196 | 0.82 | | |
+| As TypeScript sends them | 166, 206, 220 | 158, 162, 186 | 0.79 | | 78; 51 |
+| A get of 100 KB of bytes, 1,500 a second | 933, 969, 1,125 | 510, 569, 571 | 0.59 | 0.35 | 119; 46 |
+| A get of 100 KB of JSON | 1,121, 1,289, 1,337 | 518, 594, 644 | 0.46 | 0.35 | 117; 48 |
+
+**Both targets are missed on these figures.** A call costs 1.3 times the Go client's, where 0.5.0's cost 1.7 in the same runs.
+
+Each part was then switched off alone, beside a cluster that had all of them. The switches are in the commit "Trial: switches for each part of the HTTP path, and etcd's connections on the poller", whose `trial.sh` runs them.
+Runs in which the generator ran out of descriptors are left out.
+
+| Variant | CPU ÷ that with all parts | Allocations, against 49 to 53 |
+|---|---|---|
+| No shortcut, so `net/http` behind the poller | 1.09, 1.24, and starved in both | 95, 97 |
+| Local calls through the socket | 0.95, 1.07, 1.10 | 54 to 62 |
+| Every key is looked up | 1.08 | 50, 51 |
+| No routes | 0.96 with both starved, 1.15 | 52, 61 |
+| No idempotency keys at all, which bounds what numbered tries could still gain | 0.80, 0.94, 0.95 | 43, 44 |
+| etcd's connections read by the poller, against its own | 0.62, 0.90, 1.18, starved in two | |
+
+The last was too noisy to judge, and was not kept. etcd's protocol is therefore as it was.
+
+## What is left
+
+In a profile, taking a request was 24% of a node's time. Transactions were 13 of that, though they are a fifth of the calls: decoding JSON 3, asking the kernel whether the caller has hung up 2, and their contexts about 3.
+A get walks a chain of five contexts for values that it lacks, parses its query into a map, and is copied once for its login. Each is a few cache misses.
+A batch, a get of several keys and a get as of a time still go through `net/http`. A long answer is copied twice on its way to the kernel.
