@@ -46,6 +46,18 @@ These are single runs on a busy machine, with 300,000 keys in one range and abou
 Only four parts were replaced there, so a large busy range would have made backups crawl for a whole window. Halving works well because it halves both the keys that can conflict and the time in which they can.
 A part grows again by a quarter after each success. A restore that is a single transaction is never halved, so it can still leave 10,000 pieces, once.
 
+## The speed of the restore in parts
+
+These are six runs of that design, on one idle AMD EPYC machine, with three nodes of two cores each. The backup was in a local folder, and had 500,000 values of 200 bytes and 100 increments. Every key had been damaged.
+
+| Keys | Preview | Restore |
+|---|---|---|
+| One | 11 to 29 ms | 16 to 28 ms |
+| 9,000 neighbours | 39 to 66 ms | 67 to 117 ms |
+| 9,000 scattered keys | 0.41 to 0.49 s | 0.43 to 0.53 s |
+| All 500,000, in parts | 1.5 to 1.9 s | 4.4 to 5.9 s |
+| All 500,000, refused for lack of `--in-parts` | | 31 to 64 ms |
+
 ## As a fix
 
 Once [a fix had one timestamp](drafts.md), the first option cost nothing new. A restore is a fix whose keys are each decided alone: the node that leads a range compares a page of it with the backup's, and stages what differs.
