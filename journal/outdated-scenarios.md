@@ -37,3 +37,6 @@ My first guess was that a handover had forced the division to finish, and I had 
 
 A half now begins with its first message of any kind but `MISSING`, and the gap must be 1 s, not 100 ms. With `PutsOff` always false, it fails in each of the 30 seeds in which the old test passed without that fault.
 It still fails in 6 seeds of 40, in all of which the old one failed too, having seen no entry acknowledged. Those were not traced.
+
+A second reading repeated those counts, and found two weaknesses. In seeds 1, 3, 17 and 30, the four that the new measure mends, the test also passes with `PutsOff` always false. Of the two seeds that CI runs, only seed 0 therefore catches that fault.
+In the six that still fail (4, 7, 8, 11, 20 and 33), the halves begin 93 to 341 ms apart. Whether the scenario or the system is at fault there is not known.
