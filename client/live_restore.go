@@ -18,7 +18,8 @@ type Restoration struct {
 	AtIsDate bool
 	// Until, if set, is when the damage ended. A key that has been written since stays, and is a conflict.
 	Until Timestamp
-	// RaiseCounters has it first raise the numbers that the settings leave, in the spans or not, where the backup's are higher. That stays
+	// RaiseCounters has it first raise the numbers that the settings leave, in the spans or not, where the backup's are higher. Each gets
+	// the most that it has been since At; if the backups and the cluster's history cannot tell that, the error is ErrRefused. The raise stays
 	// even if the restore then fails or is undone. Without it, such a number is ErrRefused, since it would be issued twice.
 	RaiseCounters bool
 }

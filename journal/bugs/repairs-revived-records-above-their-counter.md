@@ -16,3 +16,16 @@ A restore cannot tell which transaction lowered a number, since that history has
 and each restore reads the left keys from the backup. A raised counter only skips numbers. The check was at first only in the client, [which left out those of 0.5.0](repairs-revived-records-after-a-separate-deletion.md).
 
 **Tests.** `TestARewindIsRefusedIfATransactionThatItDiscardsDeletedANumber`, `TestAPlainRewindIsRefusedIfItReversesOneThatLoweredACounter` and `TestARestoreIsRefusedForANumberOutsideItsSpans`.
+
+## A restore raised a counter too little
+
+**Found by** reading the code. `--raise-counters` raised a counter to its value at `--at`. One that went from 3 to 7 and was then deleted came back as 3, and issued 4 to 7 again.
+
+**Fix.** For each number that is below the backup's, the node asks the ranges for its falls since `--at`, and takes the highest start. If that history has gone, it reads the key's versions in the backups up to the latest, and asks the ranges from there.
+If a gap remains, it refuses and says to use `ebb add`. A restore with no such number reads nothing more than before.
+
+**Not chosen.** Asking this of every left number would also catch one that fell but is not below the backup's. It would read all later backups for each restore, and take an outbox's deleted rows for counters unless it told them apart as a rewind does. That case is a known issue.
+
+**A wrong guess.** The first tests waited only until reads of the past were refused. The ranges keep history a little longer, so those tests never reached the backups.
+
+**Tests.** `TestARestoreRaisesACounterPastDrawsThatOnlyTheClusterHas`, `TestARestoreRaisesACounterPastDrawsThatOnlyTheBackupsHave` and `TestARestoreDoesNotRaiseACounterWhoseDrawsAreForgotten`.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // A restore that keeps what was written after the damage must know which keys have changed since. The ranges have forgotten any
@@ -71,6 +73,42 @@ func (j *Jobs) readLater(ctx context.Context, from Destination, req *pb.ReadBack
 	}
 	page.Resume, page.LaterSpans = p.end, p.deleted
 	return nil
+}
+
+// NumbersSince passes on every number that the keys of some spans were given after a moment, up to the latest backup, whose time it returns.
+// The error is CONFLICT if the backups have a gap in that time, or are another cluster's.
+func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, saw func(key []byte, number int64)) (upTo int64, _ error) {
+	from, err := j.open(url)
+	if err != nil {
+		return 0, err
+	}
+	latest, err := j.Find(ctx, &pb.FindBackup{Url: url, Spans: spans})
+	if err != nil {
+		return 0, err
+	}
+	later, err := from.findLater(ctx, j.cfg.Cluster, &pb.LaterWrites{After: after, UpTo: latest.At}, spans)
+	if err != nil {
+		return 0, err
+	}
+	p := &rowPage{spans: spans}
+	errs := make([]error, len(later.Files))
+	sched.Parallel(from.rt, len(errs), readWidth, func(i int) {
+		file, err := from.openFile(ctx, later.Files[i])
+		if errs[i] = err; err != nil {
+			return
+		}
+		errs[i] = file.eachBlock(ctx, p.wants, func(block *pb.BackupBlock, _ int) error {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			for _, v := range block.Versions {
+				if n, ok := keys.Number(v.Exists, v.Value); ok && v.Exists && v.At > after && keys.Has(spans, v.Key) {
+					saw(v.Key, n)
+				}
+			}
+			return ctx.Err()
+		})
+	})
+	return latest.At, cmp.Or(errs...)
 }
 
 // addDeleted notes the span deletes of a file that were made or switched in the page's time.

@@ -20,6 +20,7 @@ import (
 type Backups interface {
 	Find(context.Context, *pb.FindBackup) (*pb.FoundBackup, error)
 	Read(context.Context, *pb.ReadBackup) (*pb.BackupRows, error)
+	NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, saw func(key []byte, number int64)) (upTo int64, _ error)
 }
 
 // asFinal makes an error final if the backups lack something.
@@ -280,7 +281,7 @@ const mostLowered = 1000
 var ErrLowered = pb.Errorf(pb.Code_REFUSED, "it leaves numbers that have fallen since the backup, and would then be issued twice: "+
 	"add --raise-counters; or, if they are no counters, add --ignore-always-leave and name with --leave all that should stay")
 
-// Lowered returns the first numbers in some spans that are now lower than in a restore's backup, or gone.
+// Lowered returns the first numbers in some spans that are now lower than in a restore's backup, or gone, each with the most that it has been since.
 func (e *Env) Lowered(ctx context.Context, f *pb.Fix, spans []*pb.Span) (lowered []*pb.LoweredNumber, _ error) {
 	if len(spans) == 0 {
 		return nil, nil
@@ -306,5 +307,12 @@ func (e *Env) Lowered(ctx context.Context, f *pb.Fix, spans []*pb.Span) (lowered
 			return err
 		})
 	}
-	return lowered[:min(len(lowered), mostLowered)], err
+	if err != nil || len(lowered) == 0 {
+		return nil, err
+	}
+	lowered = lowered[:min(len(lowered), mostLowered)]
+	if err := e.findPeaks(ctx, restore, at, lowered); err != nil {
+		return nil, err
+	}
+	return lowered, nil
 }
