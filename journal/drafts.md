@@ -106,6 +106,12 @@ The last round reads inside the fences, so its pages pass their own fence, as do
 
 A revert still takes an add back by adding its opposite. Switching it off would make a fix a rewind too, with a marker and a chain to replay, so the guard against taking it back twice stays.
 
+### Measured
+
+[The manual](../docs/performance.md#fixing-a-field) has the runs. Three million keys took 10 to 20 s, where separate transactions took 21 to 32. Transactions across ranges went from 18,000 a second to 47,000.
+Less what the traffic takes, a commit cost 110 processor-seconds in both of the last runs, reading included, and settling 80 to 120 more. So the 60 that I estimated was about right for staging, but I had left settling out.
+The two runs differed only in how the nodes' budget paced the same work: the quick one raised others' p99 five to nine times, and the slow one doubled it.
+
 ## The model
 
 `test/models/drafts` tries every script of a few transactions, each of which reads, puts or adds to one or two keys. Others put, add, delete spans, repair, rewind, undo and collect, before the fix and after it.
