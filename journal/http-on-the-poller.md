@@ -84,6 +84,8 @@ Runs in which the generator ran out of descriptors are left out.
 
 The last was too noisy to judge, and was not kept. etcd's protocol is therefore as it was.
 
+The whole was later timed at `873bc2d3` on a machine that ran nothing else, and gained more there: 0.63 for billing, and 0.77 with TLS and logins. [The manual](../docs/http.md) has that table. Each change alone was not timed again.
+
 ## What is left
 
 In a profile, taking a request was 24% of a node's time. Transactions were 13 of that, though they are a fifth of the calls: decoding JSON 3, asking the kernel whether the caller has hung up 2, and their contexts about 3.
