@@ -41,7 +41,7 @@ SIGTERM lets the requests in progress finish, then stops it. It logs to standard
 				return err
 			}
 			config.Endpoints, config.Cluster, config.Token = opts.Endpoints, opts.Cluster, opts.Token
-			config.Memory, config.Version, config.Logger = int64(memory), version(), a.nodeLogger(level)
+			config.Memory, config.Version, config.Logger = int64(memory), version(), a.logger(a.queueLog(), level)
 			expectSupervisor()
 			g, err := server.StartGateway(config)
 			if err != nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -43,7 +44,8 @@ It logs to standard error, as JSON with --json.`,
 			if config.Backups, err = roots.opener(); err != nil {
 				return err
 			}
-			config.Memory, config.Version, config.Logger = int64(memory), version(), a.nodeLogger(level)
+			log := a.queueLog()
+			config.Memory, config.Version, config.Logger = int64(memory), version(), a.logger(log, level)
 			config.ThinSlices = os.Getenv(devcluster.ThinSlicesVariable) != ""
 			config.Tuning.SmallChunks = os.Getenv(devcluster.SmallChunksVariable) != ""
 			if delay := os.Getenv(devcluster.ReadDelayVariable); delay != "" {
@@ -52,7 +54,9 @@ It logs to standard error, as JSON with --json.`,
 				}
 			}
 			config.Fatal = func(err error) {
-				config.Logger.Error("stopping at once", "error", err)
+				var reason bytes.Buffer
+				a.logger(&reason, slog.LevelError).Error("stopping at once", "error", err)
+				log.End(reason.Bytes()) // other tasks run on until the exit
 				if a.flushLog(); isSecondCopy(err) {
 					os.Exit(exitUsage)
 				}

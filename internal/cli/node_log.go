@@ -11,13 +11,14 @@ import (
 // lastLinesPatience is how long a process that is ending waits for its log to be read.
 const lastLinesPatience = time.Second
 
-// nodeLogger returns a logger that never blocks. From then on nothing else that is written to standard error does either.
-func (a *app) nodeLogger(level slog.Level) *slog.Logger {
+// queueLog puts a queue in front of standard error, and returns it. From then on nothing that is written there blocks.
+func (a *app) queueLog() *logqueue.Queue {
 	direct := a.logger(a.stderr, slog.LevelWarn)
-	a.stderr = logqueue.New(a.stderr, func(lines int) {
+	queue := logqueue.New(a.stderr, func(lines int) {
 		direct.Warn("lines are missing from this log, because it was not being read", "dropped", lines)
 	})
-	return a.logger(a.stderr, level)
+	a.stderr = queue
+	return queue
 }
 
 func (a *app) logger(w io.Writer, level slog.Level) *slog.Logger {

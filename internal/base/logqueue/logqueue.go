@@ -22,6 +22,7 @@ type Queue struct {
 	mu      sync.Mutex
 	waiting []line
 	bytes   int
+	ended   bool
 	// idle is closed when the goroutine that writes has ended, and is nil if there is none.
 	idle chan struct{}
 }
@@ -39,16 +40,32 @@ func New(out io.Writer, dropped func(lines int)) *Queue { return &Queue{out: out
 func (q *Queue) Write(p []byte) (int, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.bytes >= maxBytes {
+	switch {
+	case q.ended:
+	case q.bytes >= maxBytes:
 		q.waiting[len(q.waiting)-1].droppedAfter++
-		return len(p), nil
+	default:
+		q.add(p)
 	}
+	return len(p), nil
+}
+
+// End queues the log's last line, however many wait. Whatever is written afterwards is dropped.
+func (q *Queue) End(last []byte) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.ended {
+		q.add(last)
+	}
+	q.ended = true
+}
+
+func (q *Queue) add(p []byte) {
 	q.waiting, q.bytes = append(q.waiting, line{text: bytes.Clone(p)}), q.bytes+len(p)
 	if q.idle == nil {
 		q.idle = make(chan struct{})
 		go q.drain()
 	}
-	return len(p), nil
 }
 
 func (q *Queue) drain() {

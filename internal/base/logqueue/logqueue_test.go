@@ -2,6 +2,7 @@ package logqueue
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"io"
 	"testing"
@@ -38,5 +39,25 @@ func TestEveryLineIsWrittenInOrderOrCounted(t *testing.T) {
 	}
 	if next != lines+1 || dropped < lines/2 {
 		t.Errorf("%d lines are accounted for, of which %d were dropped", next, dropped)
+	}
+}
+
+func TestNothingFollowsTheLastLine(t *testing.T) {
+	for _, before := range []int{0, 5000} { // the queue has room, and is full
+		reader, pipe := io.Pipe()
+		q := New(pipe, func(int) {})
+		for i := range before {
+			fmt.Fprintf(q, "line %1000d\n", i)
+		}
+		q.End([]byte("the reason\n"))
+		fmt.Fprintln(q, "a later line")
+		q.End([]byte("a later reason\n"))
+		go func() {
+			q.Flush(time.Minute)
+			pipe.Close()
+		}()
+		if log, _ := io.ReadAll(reader); !bytes.HasSuffix(log, []byte("the reason\n")) {
+			t.Errorf("after %d lines the log ends with %q", before, log[max(0, len(log)-50):])
+		}
 	}
 }
