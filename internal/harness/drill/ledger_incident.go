@@ -49,6 +49,9 @@ func (l *ledgerDrill) incident(ctx context.Context) error {
 		}
 		defer preview.Close()
 		previewed = preview.Plan
+		// The preview's limit is twice what it found, but good payments go on building on the damage for as long as
+		// the rewind takes. The audit checks each discarded transaction against the journal instead.
+		previewed.MaxDiscards = nil
 		l.tell("The preview took %s: %s.", report.Duration(r.PreviewS), describeAccount(preview.Account))
 	}
 	if l.Untagged {
