@@ -2821,7 +2821,9 @@ type WideResult struct {
 	Quiet   uint32 `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	Stamped uint32 `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	// The sum of the pages that only hold totals and answer for their whole range. They count as quiet.
-	Sum           *PageResult `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sum *PageResult `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
+	// How long the node worked on the request. It is only for logs, so it needs no gate.
+	TookUs        uint32 `protobuf:"varint,6,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2889,6 +2891,13 @@ func (x *WideResult) GetSum() *PageResult {
 		return x.Sum
 	}
 	return nil
+}
+
+func (x *WideResult) GetTookUs() uint32 {
+	if x != nil {
+		return x.TookUs
+	}
+	return 0
 }
 
 // FindLeader succeeds on the replica that holds the lease of a key's range, and the others say whom they know of.
@@ -3337,14 +3346,15 @@ const file_service_proto_rawDesc = "" +
 	"recoveries\x12B\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x1a.ebb.v1.RecoveryStepResultH\x00R\frecoveryStep\x12,\n" +
 	"\awritten\x18\xba\x04 \x01(\v2\x0f.ebb.v1.WrittenH\x00R\awrittenB\b\n" +
-	"\x06resultJ\x04\b\\\x10]\"\x85\x02\n" +
+	"\x06resultJ\x04\b\\\x10]\"\x9e\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
 	"\x05parts\x18\x01 \x03(\v2\x17.ebb.v1.WideResult.PartR\x05parts\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x14\n" +
 	"\x05quiet\x18\x03 \x01(\rR\x05quiet\x12\x18\n" +
 	"\astamped\x18\x04 \x01(\rR\astamped\x12$\n" +
-	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x1aZ\n" +
+	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x12\x17\n" +
+	"\atook_us\x18\x06 \x01(\rR\x06tookUs\x1aZ\n" +
 	"\x04Part\x12$\n" +
 	"\x06bounds\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x06bounds\x12,\n" +
 	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse\"\x1e\n" +

@@ -1134,6 +1134,8 @@ func (m *WideResult) decode(data []byte, borrow bool) error {
 			m.Stamped = uint32(d.varint())
 		case 5:
 			d.check(orNew(&m.Sum).decode(d.delimited(), borrow))
+		case 6:
+			m.TookUs = uint32(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

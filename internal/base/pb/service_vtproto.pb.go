@@ -1454,6 +1454,7 @@ func (m *WideResult) CloneVT() *WideResult {
 	r.Quiet = m.Quiet
 	r.Stamped = m.Stamped
 	r.Sum = m.Sum.CloneVT()
+	r.TookUs = m.TookUs
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*WideResult_Part, len(rhs))
 		for k, v := range rhs {
@@ -5058,6 +5059,11 @@ func (m *WideResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TookUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TookUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Sum != nil {
 		size, err := m.Sum.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7172,6 +7178,9 @@ func (m *WideResult) SizeVT() (n int) {
 	if m.Sum != nil {
 		l = m.Sum.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TookUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TookUs))
 	}
 	n += len(m.unknownFields)
 	return n

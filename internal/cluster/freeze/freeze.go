@@ -8,6 +8,7 @@ package freeze
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -30,10 +33,12 @@ const (
 
 // Service serves the requests about freezes.
 type Service struct {
-	Meta   *meta.DB
-	Router *route.Router
-	Clock  *hlc.Clock
-	Order  timekeep.Order
+	Meta    *meta.DB
+	Router  *route.Router
+	Clock   *hlc.Clock
+	Order   timekeep.Order
+	Runtime sched.Runtime
+	Logger  *slog.Logger
 	// Abandoned is the keys that can never be written again, and so need no freeze.
 	Abandoned []*pb.Span
 }
@@ -61,10 +66,13 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	if err := CheckTTL(add.Ttl); err != nil {
 		return nil, err
 	}
+	steps := stopwatch.New(s.Runtime)
+	ctx = steps.Watch(ctx)
 	// The freeze's timestamp is to divide the writes that were acknowledged before it from those that begin after it.
 	if _, _, err := s.Order.Round(ctx); err != nil {
 		return nil, err
 	}
+	steps.Lap("timekeepers")
 	f := new(pb.Freeze)
 	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
 		next, err := Record(tx, owner, add)
@@ -77,7 +85,10 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	if err != nil {
 		return nil, err
 	}
-	return s.enforce(ctx, f)
+	if f, err = s.enforce(ctx, f); err == nil {
+		s.Logger.Info("freeze in force", steps.LogArgs()...)
+	}
+	return f, err
 }
 
 // CheckTTL refuses a time, in microseconds, that no freeze may last.
@@ -129,11 +140,14 @@ func (s Service) Finish(ctx context.Context, name string, added int64) (int64, e
 
 // enforce has the ranges log a recorded freeze, and notes from when it holds.
 func (s Service) enforce(ctx context.Context, f *pb.Freeze) (*pb.Freeze, error) {
+	steps := stopwatch.Of(ctx)
+	steps.Lap("record")
 	at, err := s.log(ctx, f)
-	if err == nil {
+	if steps.Lap("freeze"); err == nil {
 		err = s.Order.AwaitCover(ctx, at)
 	}
-	if err == nil {
+	if steps.Lap("timekeepers"); err == nil {
+		defer steps.Lap("end")
 		err = s.amend(ctx, f, func(tx *meta.Tx, stored *pb.Freeze) {
 			if stored.Expires != f.Expires { // a later call has made it last longer, and has yet to say from when
 				return

@@ -30,5 +30,5 @@ func openChecks(m *member) error {
 }
 
 func freezesOf(m *member) freeze.Service {
-	return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Order: m.rounds, Abandoned: m.policy().GetAbandoned()}
+	return freeze.Service{Meta: m.records, Router: m.router, Clock: m.clock, Order: m.rounds, Runtime: m.rt, Logger: m.log, Abandoned: m.policy().GetAbandoned()}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 )
 
 // Meter follows the work that plans do under a context. It is safe for concurrent use, and a nil one follows nothing.
@@ -25,6 +26,9 @@ func meterOf(ctx context.Context) *Meter {
 	m, _ := ctx.Value(meterKey{}).(*Meter)
 	return m
 }
+
+// Lap ends a step of the stopwatch that watches a context, if any does.
+func Lap(ctx context.Context, step string) { stopwatch.Of(ctx).Lap(step) }
 
 // Progress returns how far the present step has got, or nil before the first.
 func (m *Meter) Progress() *pb.Progress {

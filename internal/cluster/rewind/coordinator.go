@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 	"github.com/ebbkv/ebb/internal/cluster/lowered"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
@@ -28,8 +29,10 @@ type coordinator struct {
 	*Jobs
 	log *slog.Logger
 	// steps times the job from its request, or from when it was taken over.
-	steps *repair.Stopwatch
-	job   *pb.Job // the record as last seen; replaced, never changed
+	steps *stopwatch.Stopwatch
+	// ctx is the node's, watched by steps.
+	ctx context.Context
+	job *pb.Job // the record as last seen; replaced, never changed
 	// asked are the job's spans, or nil until they are read. spans are those without the keys that it leaves.
 	asked, spans []*pb.Span
 	orphaned     uint64 // an attempt whose fences an earlier coordinator may have left
@@ -189,8 +192,7 @@ func (c *coordinator) attempt() {
 		}
 		c.finish()
 		c.steps.Lap("end")
-		c.log.Info("rewind committed", "at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began,
-			"total", c.steps.Elapsed(), "steps_ms", c.steps.String())
+		c.log.With("at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began).Info("rewind committed", c.steps.LogArgs()...)
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
 		c.unfence(attempt)
 	}

@@ -28,6 +28,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 	"github.com/ebbkv/ebb/internal/cluster/fix"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
@@ -132,7 +133,8 @@ func (j *Jobs) Close() { j.runner.Close() }
 func (j *Jobs) launch(c *coordinator) {
 	id := c.job.Id
 	c.Jobs, c.log, c.takeovers = j, j.cfg.Logger.With("rewind", id), c.job.Takeovers
-	c.steps = cmp.Or(c.steps, repair.NewStopwatch(j.rt))
+	c.steps = cmp.Or(c.steps, stopwatch.New(j.rt))
+	c.ctx = c.steps.Watch(j.ctx)
 	j.runner.Launch(runner.Coordinator{ID: id, Run: c.run, Owns: func(tx *meta.Tx) (bool, time.Duration, error) { return c.stillOwns(tx, id) }})
 }
 

@@ -56,7 +56,7 @@ func (c *coordinator) prepare() bool {
 	id, attempt, meter := c.job.Id, c.job.Attempt, new(repair.Meter)
 	c.meters.Store(id, meter)
 	defer c.meters.CompareAndDelete(id, meter)
-	ctx = c.steps.Watch(meter.Watch(ctx))
+	ctx = meter.Watch(ctx)
 	c.beginArming(cancel)
 	var err error
 	asking := sched.NewGroup(c.rt) // beside arming, so that they add no round trip
@@ -239,7 +239,7 @@ func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
 	} else if c.plan == nil {
 		return c.checkFenced(fenced)
 	}
-	ctx, cancel := c.rt.WithTimeout(c.steps.Watch(c.ctx), c.patience())
+	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
 	defer cancel()
 	err := c.plan.Confirm(ctx, fenced, commit)
 	if err == nil && len(fenced) > 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -140,11 +141,11 @@ var errStopping = pb.Errorf(pb.Code_UNREACHABLE, "the node is stopping")
 
 func (p *previews) work(ctx context.Context, q *question, req *pb.PreviewRewind) {
 	defer q.cancel()
-	steps, erased := repair.NewStopwatch(p.rt), new(route.Erased)
+	steps, erased := stopwatch.New(p.rt), new(route.Erased)
 	ctx = route.WithErased(ctx, erased)
 	result, err := p.answer(steps.Watch(q.meter.Watch(meta.WithPatience(ctx, repair.RangePatience))), req)
 	if steps.Lap("describe"); req.Listing == nil && err == nil {
-		p.cfg.Logger.Info("preview made", "total", steps.Elapsed(), "plans_bytes", p.plans.Used(), "steps_ms", steps.String())
+		p.cfg.Logger.With("plans_bytes", p.plans.Used()).Info("preview made", steps.LogArgs()...)
 	}
 	answer := &pb.Response{Result: &pb.Response_Preview{Preview: result}}
 	if ctx.Err() != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 	"github.com/ebbkv/ebb/internal/cluster/lowered"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
@@ -111,7 +112,8 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	if req.Ticket == 0 {
 		return nil, errNoTicket
 	}
-	steps := repair.NewStopwatch(j.rt)
+	steps := stopwatch.New(j.rt)
+	ctx = steps.Watch(ctx)
 	plan, err := j.plan(ctx, req)
 	if err != nil {
 		return nil, err

@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/harness/drill/record"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
@@ -86,9 +89,12 @@ func (d *drill) investigate(ctx context.Context, plan client.RewindPlan, firstBa
 // activityOf charts all the writes to some spans, and returns one tag's line.
 func (d *drill) activityOf(ctx context.Context, tag string, spans []client.Span, from client.Timestamp) (client.TagActivity, error) {
 	r := &d.report.Repair
+	steps := stopwatch.New(sched.Real)
 	activity, err := timed(&r.ActivityS, func() (client.Activity, error) {
-		return d.Client.Activity(ctx, spans, client.ActivityOptions{From: from})
+		return d.Client.Activity(steps.Watch(ctx), spans, client.ActivityOptions{From: from})
 	})
+	steps.Lap("find")
+	r.ActivityEnded, r.ActivityRounds = time.Now(), steps.Rounds()
 	if err != nil {
 		return client.TagActivity{}, fmt.Errorf("activity: %w", err)
 	}

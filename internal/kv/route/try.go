@@ -7,6 +7,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/stopwatch"
 )
 
 // message returns the request for one try. A node may still hold the previous one, so it is never reused.
@@ -78,13 +79,17 @@ var errAbandoned = pb.Errorf(pb.Code_INTERRUPTED, "no answer")
 var errNoAddress = pb.Errorf(pb.Code_UNREACHABLE, "its address is not known")
 
 // try sends the request once and waits for the response.
-func (c *call) try(to target, timeout time.Duration) *pb.Response {
+func (c *call) try(to target, timeout time.Duration) (resp *pb.Response) {
 	t, refusal := c.address(to, timeout)
 	if refusal != nil {
 		return refusal
 	}
 	if _, times := c.r.cfg.Network.(Uploader); times && c.unbound != nil {
 		defer c.rebind(c.unbind(), c.r.rt.Mono(), timeout)
+	}
+	if s := stopwatch.Of(c.ctx); s != nil {
+		answered := s.Send(to.node, t.req)
+		defer func() { answered(resp) }()
 	}
 	p := c.r.replies.Get().(*reply)
 	c.send(t, p.done)
@@ -93,8 +98,7 @@ func (c *call) try(to target, timeout time.Duration) *pb.Response {
 		c.cancelTry(to)
 		return &pb.Response{Error: errAbandoned}
 	}
-	resp := p.resp
-	p.resp = nil
+	resp, p.resp = p.resp, nil
 	c.r.replies.Put(p)
 	if waited > TryLife && resp.Error.GetCode() == pb.Code_STALE {
 		// It may be the refusal of a late copy. The next try must not have this one's number, or it would renew both.

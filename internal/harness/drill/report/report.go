@@ -109,6 +109,9 @@ type Repair struct {
 	SettleS       float64 `json:"settle_s,omitempty"` // zero if the drill stopped waiting
 	UndoS         float64 `json:"undo_s"`
 	RewindAgainS  float64 `json:"rewind_again_s"`
+	// The nodes' part in the activity, as their logs give it for the other steps.
+	ActivityEnded  time.Time `json:"activity_ended,omitzero"`
+	ActivityRounds string    `json:"activity_rounds_ms,omitempty"`
 	// The first rewind's effect by the drill's record. Ebb's own list of it has been checked against that.
 	record.Effect
 }

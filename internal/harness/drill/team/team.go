@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	poll = 20 * time.Millisecond
+	// Every worker that waits reads the same range. So a large team pauses for longer, or it would swamp that range's node.
+	poll, pollPerWorker = 20 * time.Millisecond, 2 * time.Millisecond
 	// patience is how long a worker waits for the others, or for a store that is down.
 	patience = 30 * time.Minute
 	partSize = 1 << 20
@@ -58,7 +59,7 @@ func Join(ctx context.Context, store traffic.Store, prefix string, worker, size 
 	if t.Leads() {
 		return t, t.convene(ctx, hello)
 	}
-	err := retry(ctx, func() (bool, error) {
+	err := t.retry(ctx, func() (bool, error) {
 		row, _, err := store.Get(ctx, []byte(prefix+"session"))
 		var s session
 		if err != nil || json.Unmarshal(row.Value, &s) != nil || !slices.Contains(s.Hellos, hello) {
@@ -76,7 +77,7 @@ func Join(ctx context.Context, store traffic.Store, prefix string, worker, size 
 // convene repeats the hellos that it finds until every worker has come to the first meeting.
 func (t *Team) convene(ctx context.Context, name string) error {
 	t.run = t.prefix + "run/" + name + "/"
-	err := retry(ctx, func() (bool, error) {
+	err := t.retry(ctx, func() (bool, error) {
 		s := session{Name: name}
 		if err := t.scan(ctx, t.prefix+"hello/", func(row traffic.Row) { s.Hellos = append(s.Hellos, string(row.Value)) }); err != nil {
 			return false, err
@@ -92,7 +93,7 @@ func (t *Team) convene(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := retry(ctx, func() (bool, error) { return true, t.sweep(ctx) }); err != nil {
+	if err := t.retry(ctx, func() (bool, error) { return true, t.sweep(ctx) }); err != nil {
 		return err
 	}
 	return t.Meet(ctx)
@@ -129,7 +130,7 @@ func (t *Team) Meet(ctx context.Context) error {
 	}
 	var failure traffic.Row
 	arrived := 0
-	err := retry(ctx, func() (bool, error) {
+	err := t.retry(ctx, func() (bool, error) {
 		arrived = 0
 		err := t.scan(ctx, roll, func(traffic.Row) { arrived++ })
 		if err == nil && arrived < t.size {
@@ -227,7 +228,7 @@ func Lead[T any](ctx context.Context, t *Team, f func() (T, error)) (result T, e
 			return result, err
 		}
 	}
-	all, err := Exchange(ctx, t, result)
+	all, err := swap(ctx, t, result, 1)
 	if err != nil {
 		return result, err
 	}
@@ -247,7 +248,7 @@ func (t *Team) meeting() string { return fmt.Sprintf("%s%06d/", t.run, t.step) }
 
 func (t *Team) get(ctx context.Context, key string) ([]byte, error) {
 	var row traffic.Row
-	err := retry(ctx, func() (_ bool, err error) {
+	err := t.retry(ctx, func() (_ bool, err error) {
 		row, _, err = t.store.Get(ctx, []byte(key))
 		return true, err
 	})
@@ -255,7 +256,7 @@ func (t *Team) get(ctx context.Context, key string) ([]byte, error) {
 }
 
 func (t *Team) put(ctx context.Context, key string, value []byte) error {
-	return retry(ctx, func() (bool, error) {
+	return t.retry(ctx, func() (bool, error) {
 		_, err := t.store.Write(ctx, "", traffic.Put{Key: []byte(key), Value: value})
 		return true, err
 	})
@@ -269,7 +270,7 @@ func (t *Team) scan(ctx context.Context, prefix string, f func(traffic.Row)) err
 
 // retry calls f until it is done without an error. It outlasts the faults that a run injects, but
 // not an error that trying again cannot cure.
-func retry(ctx context.Context, f func() (done bool, err error)) error {
+func (t *Team) retry(ctx context.Context, f func() (done bool, err error)) error {
 	for deadline := time.Now().Add(patience); ; {
 		done, err := f()
 		switch {
@@ -280,7 +281,7 @@ func retry(ctx context.Context, f func() (done bool, err error)) error {
 		case time.Now().After(deadline):
 			return errors.Join(fmt.Errorf("no word for %v", patience), err)
 		}
-		if err := traffic.Sleep(ctx, poll); err != nil {
+		if err := traffic.Sleep(ctx, max(poll, pollPerWorker*time.Duration(t.size))); err != nil {
 			return err
 		}
 	}
