@@ -39,4 +39,4 @@ A half now begins with its first message of any kind but `MISSING`, and the gap 
 It still fails in 6 seeds of 40, in all of which the old one failed too, having seen no entry acknowledged. Those were not traced.
 
 A second reading repeated those counts, and found two weaknesses. In seeds 1, 3, 17 and 30, the four that the new measure mends, the test also passes with `PutsOff` always false. Of the two seeds that CI runs, only seed 0 therefore catches that fault.
-In the six that still fail (4, 7, 8, 11, 20 and 33), the halves begin 93 to 341 ms apart. Whether the scenario or the system is at fault there is not known.
+In the six that still fail (4, 7, 8, 11, 20 and 33), the halves begin 93 to 341 ms apart. In five of them [the system was at fault](bugs/returning-node-is-sent-a-snapshot-for-one-entry.md).

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,11 +25,16 @@ type absence struct {
 	*cluster
 	away   *machine
 	others []*machine // the leader first
+	heal   func()     // if it was cut off instead
 	// missed is the bytes written since. backfilled and copied are what the node has been sent in entries from a backlog, and in snapshots.
 	missed, backfilled, copied int
 }
 
 func playAbsence(t *testing.T, script func(a *absence)) {
+	playAbsenceBy(t, func(a *absence) { a.crash(a.away) }, script)
+}
+
+func playAbsenceBy(t *testing.T, leave, script func(a *absence)) {
 	s := calm(3)
 	s.splitKeys, s.settings.Retention = nil, 40*time.Second
 	play(t, s, func(c *cluster) {
@@ -38,7 +44,7 @@ func playAbsence(t *testing.T, script func(a *absence)) {
 		r := c.replicasOf("a")
 		a := &absence{cluster: c, away: r[2], others: r[:2]}
 		a.miss(40) // so that the large entries leave the log
-		c.crash(a.away)
+		leave(a)
 		c.driver.Sleep(time.Second / 2) // the simulated log is so short that it could turn over before the silence shows
 		a.missed = 0
 		meta := map[uint64]bool{}
@@ -69,6 +75,10 @@ func (a *absence) miss(kib int) {
 
 func (a *absence) comeBack(wantSnapshot bool) {
 	a.start(a.away)
+	a.awaitCatchingUp(wantSnapshot)
+}
+
+func (a *absence) awaitCatchingUp(wantSnapshot bool) {
 	a.within(10*time.Second, "the node to catch up", func() error { return a.caughtUp(a.away, "c", "m") })
 	if wantSnapshot != (a.copied > 0) || !wantSnapshot && (a.backfilled == 0 || a.backfilled > 2*a.missed) {
 		a.fail("scenario", "it missed %d bytes, and was sent %d from a backlog and %d in snapshots", a.missed, a.backfilled, a.copied)
@@ -98,6 +108,27 @@ func TestAbsentNodeIsSentWhatItMissed(t *testing.T) {
 		for _, m := range a.others {
 			a.awaitNoBacklog(m)
 		}
+	})
+}
+
+// In a busy range, a node nearly always leaves with entries that it has acknowledged and does not know to be committed.
+func TestAbsentNodeThatMissedACommitIsSentWhatItMissed(t *testing.T) {
+	playAbsenceBy(t, func(a *absence) {
+		sent := false
+		a.network.Divert = func(_, to string, message any) (time.Duration, bool) {
+			p, _ := message.(*pb.Packet)
+			deaf := sent && to == a.away.address
+			sent = sent || to == a.away.address && slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Range != pb.MetaRange && len(m.Entries) > 0 })
+			return 0, deaf
+		}
+		a.write("c")
+		a.driver.Sleep(20 * time.Millisecond)
+		a.heal = a.isolate(a.away)
+	}, func(a *absence) {
+		a.miss(40)
+		a.miss(40)
+		a.heal()
+		a.awaitCatchingUp(false)
 	})
 }
 

@@ -40,7 +40,7 @@ func (s *snapshotSender) backfill(t transfer) (applied uint64, err error) {
 		}
 		if m := chunk.Backfill; run != nil {
 			work.Resume()
-			if m.Entries, m.LogTerm, err = run.Read(applied); err != nil {
+			if m.Entries, m.LogTerm, err = run.Read(m.Index); err != nil {
 				s.cfg.Logger.Warn("cannot read the backlog, so a snapshot is sent instead", "range", m.Range, "error", err)
 				return 0, errNeedsSnapshot
 			}
@@ -60,10 +60,15 @@ func (s *snapshotSender) backfill(t transfer) (applied uint64, err error) {
 // of 0 the piece stays empty, and only asks. There is no piece once the log has all the rest, which Raft then sends.
 func (s *snapshotSender) nextBackfill(t transfer, applied uint64) (*pb.SnapshotChunk, *backlog.Run, error) {
 	r, kept := t.replica, s.backlog
-	chunk := &pb.SnapshotChunk{Range: r.Range(), Index: r.Index(), Backfill: r.Group().NewBackfill(t.to, applied)}
+	id, after := r.Range().Id, applied
+	run, found := kept.Find(id, after)
+	if acknowledged := r.Group().AcknowledgedBy(t.to); !found && applied > 0 && acknowledged > applied {
+		after = acknowledged // it left before it heard that those were committed, and they were not kept for it
+		run, found = kept.Find(id, after)
+	}
+	chunk := &pb.SnapshotChunk{Range: r.Range(), Index: r.Index(), Backfill: r.Group().NewBackfill(t.to, after)}
 	first, _ := r.Group().Log().FirstIndex()
-	id := chunk.Range.Id
-	switch run, found := kept.Find(id, applied); {
+	switch {
 	case chunk.Backfill == nil && r.Group().Led() && !r.Group().Leading():
 		return nil, nil, r.NotLeader() // the transfer was queued in an earlier term, and the new leader may have less to send
 	case chunk.Backfill == nil && applied == 0:
@@ -74,14 +79,14 @@ func (s *snapshotSender) nextBackfill(t transfer, applied uint64) (*pb.SnapshotC
 		return chunk, nil, nil
 	case applied+1 >= first:
 		return nil, nil, nil
-	case !found || kept.Last(id)+1 < first || kept.RangeBytes(id, applied) > int64(r.Bytes()):
+	case !found || kept.Last(id)+1 < first || kept.RangeBytes(id, after) > int64(r.Bytes()):
 		return nil, nil, errNeedsSnapshot
 	default:
 		return chunk, &run, nil
 	}
 }
 
-// receiveBackfill applies a piece, and returns how far the replica has applied, or 0 if there is no replica.
+// receiveBackfill applies a piece, and returns how far the replica has applied, or 0 if it needs a snapshot.
 func (s *snapshotReceiver) receiveBackfill(ctx context.Context, chunk *pb.SnapshotChunk) (applied uint64, err error) {
 	m := chunk.Backfill
 	var r *replica.Replica
@@ -92,6 +97,10 @@ func (s *snapshotReceiver) receiveBackfill(ctx context.Context, chunk *pb.Snapsh
 		}
 		if r = s.loop.replicas.byID[chunk.Range.Id]; err == nil && r != nil && !r.Group().Backfill(m) {
 			err = pb.Errorf(pb.Code_CONFLICT, "node %d does not follow that leader of range %d", s.cfg.Node, chunk.Range.Id)
+		} else if r != nil && m.Index > r.Index() {
+			if term, _ := r.Group().Log().Term(m.Index); term != m.LogTerm {
+				r = nil // its disk has gone back since it acknowledged that entry
+			}
 		}
 	}); stopped != nil || err != nil || r == nil {
 		return 0, cmp.Or(stopped, err)

@@ -38,6 +38,14 @@ func (g *Group) Acknowledged() uint64 {
 	return index
 }
 
+// AcknowledgedBy returns the index up to which a member has acknowledged this leader's log.
+func (g *Group) AcknowledgedBy(member uint64) uint64 {
+	if f := g.other(member); f != nil {
+		return f.match
+	}
+	return 0
+}
+
 // NewBackfill returns an append from this leader to a voter, to be given the committed entries after an index, or nil if it is to get none.
 func (g *Group) NewBackfill(to, after uint64) *pb.RangeMessage {
 	if f := g.other(to); !g.Leading() || f == nil || !f.voter || g.Cramped(NodeOf(to)) {
