@@ -1878,6 +1878,8 @@ type Response struct {
 	Erased []*Span `protobuf:"bytes,521,rep,name=erased,proto3" json:"erased,omitempty"`
 	// How many erasures the node knows to be hidden, and so to have reached every member. It is 0 below cluster version 5.
 	HiddenErasures uint32 `protobuf:"varint,770,opt,name=hidden_erasures,json=hiddenErasures,proto3" json:"hidden_erasures,omitempty"`
+	// How long the node had the request, unless that is a get or a transaction. It is only for logs, so it needs no gate.
+	TookUs uint32 `protobuf:"varint,106,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
 	// Types that are valid to be assigned to Result:
 	//
 	//	*Response_Get
@@ -2058,6 +2060,13 @@ func (x *Response) GetErased() []*Span {
 func (x *Response) GetHiddenErasures() uint32 {
 	if x != nil {
 		return x.HiddenErasures
+	}
+	return 0
+}
+
+func (x *Response) GetTookUs() uint32 {
+	if x != nil {
+		return x.TookUs
 	}
 	return 0
 }
@@ -2821,9 +2830,7 @@ type WideResult struct {
 	Quiet   uint32 `protobuf:"varint,3,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	Stamped uint32 `protobuf:"varint,4,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	// The sum of the pages that only hold totals and answer for their whole range. They count as quiet.
-	Sum *PageResult `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
-	// How long the node worked on the request. It is only for logs, so it needs no gate.
-	TookUs        uint32 `protobuf:"varint,6,opt,name=took_us,json=tookUs,proto3" json:"took_us,omitempty"`
+	Sum           *PageResult `protobuf:"bytes,5,opt,name=sum,proto3" json:"sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2891,13 +2898,6 @@ func (x *WideResult) GetSum() *PageResult {
 		return x.Sum
 	}
 	return nil
-}
-
-func (x *WideResult) GetTookUs() uint32 {
-	if x != nil {
-		return x.TookUs
-	}
-	return 0
 }
 
 // FindLeader succeeds on the replica that holds the lease of a key's range, and the others say whom they know of.
@@ -3271,7 +3271,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x80\x16\n" +
+	"\x02opJ\x04\b]\x10^\"\x99\x16\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3286,7 +3286,8 @@ const file_service_proto_rawDesc = "" +
 	"\agateway\x18h \x01(\bR\agateway\x12\x16\n" +
 	"\x06silent\x18i \x03(\rR\x06silent\x12%\n" +
 	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12(\n" +
-	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12%\n" +
+	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12\x17\n" +
+	"\atook_us\x18j \x01(\rR\x06tookUs\x12%\n" +
 	"\x03get\x18\n" +
 	" \x01(\v2\x11.ebb.v1.GetResultH\x00R\x03get\x12%\n" +
 	"\x03txn\x18\v \x01(\v2\x11.ebb.v1.TxnResultH\x00R\x03txn\x12(\n" +
@@ -3346,15 +3347,14 @@ const file_service_proto_rawDesc = "" +
 	"recoveries\x12B\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x1a.ebb.v1.RecoveryStepResultH\x00R\frecoveryStep\x12,\n" +
 	"\awritten\x18\xba\x04 \x01(\v2\x0f.ebb.v1.WrittenH\x00R\awrittenB\b\n" +
-	"\x06resultJ\x04\b\\\x10]\"\x9e\x02\n" +
+	"\x06resultJ\x04\b\\\x10]\"\x85\x02\n" +
 	"\n" +
 	"WideResult\x12-\n" +
 	"\x05parts\x18\x01 \x03(\v2\x17.ebb.v1.WideResult.PartR\x05parts\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x14\n" +
 	"\x05quiet\x18\x03 \x01(\rR\x05quiet\x12\x18\n" +
 	"\astamped\x18\x04 \x01(\rR\astamped\x12$\n" +
-	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x12\x17\n" +
-	"\atook_us\x18\x06 \x01(\rR\x06tookUs\x1aZ\n" +
+	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x1aZ\n" +
 	"\x04Part\x12$\n" +
 	"\x06bounds\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x06bounds\x12,\n" +
 	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse\"\x1e\n" +

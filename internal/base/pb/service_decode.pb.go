@@ -783,6 +783,8 @@ func (m *Response) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Erased).decode(d.delimited(), borrow))
 		case 770:
 			m.HiddenErasures = uint32(d.varint())
+		case 106:
+			m.TookUs = uint32(d.varint())
 		case 10:
 			v, ok := m.Result.(*Response_Get)
 			if !ok {
@@ -1134,8 +1136,6 @@ func (m *WideResult) decode(data []byte, borrow bool) error {
 			m.Stamped = uint32(d.varint())
 		case 5:
 			d.check(orNew(&m.Sum).decode(d.delimited(), borrow))
-		case 6:
-			m.TookUs = uint32(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

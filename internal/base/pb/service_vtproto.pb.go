@@ -961,6 +961,7 @@ func (m *Response) CloneVT() *Response {
 	r.Kept = m.Kept
 	r.Gateway = m.Gateway
 	r.HiddenErasures = m.HiddenErasures
+	r.TookUs = m.TookUs
 	if rhs := m.Silent; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1454,7 +1455,6 @@ func (m *WideResult) CloneVT() *WideResult {
 	r.Quiet = m.Quiet
 	r.Stamped = m.Stamped
 	r.Sum = m.Sum.CloneVT()
-	r.TookUs = m.TookUs
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*WideResult_Part, len(rhs))
 		for k, v := range rhs {
@@ -3872,6 +3872,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xca
 		}
 	}
+	if m.TookUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TookUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.Silent) > 0 {
 		var pksize2 int
 		for _, num := range m.Silent {
@@ -5058,11 +5065,6 @@ func (m *WideResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.TookUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TookUs))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.Sum != nil {
 		size, err := m.Sum.MarshalToSizedBufferVT(dAtA[:i])
@@ -6540,6 +6542,9 @@ func (m *Response) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.TookUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TookUs))
+	}
 	if len(m.Erased) > 0 {
 		for _, e := range m.Erased {
 			l = e.SizeVT()
@@ -7178,9 +7183,6 @@ func (m *WideResult) SizeVT() (n int) {
 	if m.Sum != nil {
 		l = m.Sum.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.TookUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TookUs))
 	}
 	n += len(m.unknownFields)
 	return n

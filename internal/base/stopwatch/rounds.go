@@ -22,7 +22,7 @@ type round struct {
 type share struct {
 	node          uint32
 	calls, ranges int
-	// ended is when it last answered. served is how long it says that it worked on requests for many ranges.
+	// ended is when it last answered. served is how long it says that it had the requests, in sum.
 	ended, served time.Duration
 	refusal       pb.Code
 }
@@ -59,7 +59,7 @@ func (n *share) take(resp *pb.Response, now time.Duration) {
 	wide := resp.GetWide()
 	n.calls, n.ended = n.calls+1, now
 	n.ranges += int(wide.GetQuiet()) + len(wide.GetParts())
-	n.served += time.Duration(wide.GetTookUs()) * time.Microsecond
+	n.served += time.Duration(resp.GetTookUs()) * time.Microsecond
 	if resp == nil {
 		n.refusal = pb.Code_INTERRUPTED
 	}

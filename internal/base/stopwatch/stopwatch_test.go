@@ -26,7 +26,7 @@ func TestRoundsNameTheLastNode(t *testing.T) {
 	late := s.Send(3, &pb.Request{Meta: true})
 	for _, answer := range answers {
 		clock.now += 10 * time.Millisecond
-		answer(&pb.Response{Result: &pb.Response_Wide{Wide: &pb.WideResult{Quiet: 4, TookUs: 3000}}})
+		answer(&pb.Response{TookUs: 3000, Result: &pb.Response_Wide{Wide: &pb.WideResult{Quiet: 4}}})
 	}
 	again := s.Send(1, probe)
 	clock.now += 100 * time.Millisecond

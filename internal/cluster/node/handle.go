@@ -60,7 +60,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		done(resp)
 	}
 	if m != nil {
-		reply = m.withNewDate(req, reply)
+		reply = m.timed(req, m.withNewDate(req, reply))
 		if err := cmp.Or(m.checkMayJudge(req), m.policy().CheckRestoredIn(req), m.router.Admit(req)); err != nil {
 			reply(pb.Failure(err))
 			return
@@ -76,6 +76,18 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		}
 	}
 	n.dispatch(m, req, reply)
+}
+
+// timed has the answer say how long the node took, for a job's stopwatch. Gets and transactions are spared the cost.
+func (m *member) timed(req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
+	if req.GetGet() != nil || req.GetTxn() != nil {
+		return reply
+	}
+	began := m.rt.Mono()
+	return func(resp *pb.Response) {
+		resp.TookUs = uint32((m.rt.Mono() - began).Microseconds())
+		reply(resp)
+	}
 }
 
 // dispatch gives an admitted request to its handler.

@@ -38,8 +38,8 @@ const (
 // spread is a wide request that is being served.
 type spread struct {
 	*loop
-	request         *replica.Request
-	began, deadline time.Duration
+	request  *replica.Request
+	deadline time.Duration
 	// turn is that of its arrival. The echoes that the first ranges ask for serve the later ones too.
 	turn uint64
 	// window is how many ranges may be under way.
@@ -65,7 +65,7 @@ type spread struct {
 
 // spreadOut starts on a wide request.
 func (l *loop) spreadOut(q *replica.Request) {
-	w := &spread{loop: l, request: q, turn: l.leases.Turn(), began: l.cfg.Runtime.Mono(), deadline: l.now() + patience(q.Request), window: 1 << 30, rest: kinds.Spans(q.Request), result: new(pb.WideResult), stepping: true}
+	w := &spread{loop: l, request: q, turn: l.leases.Turn(), deadline: l.now() + patience(q.Request), window: 1 << 30, rest: kinds.Spans(q.Request), result: new(pb.WideResult), stepping: true}
 	if w.response = (&pb.Response{Result: &pb.Response_Wide{Wide: w.result}}); q.GetPage() != nil {
 		w.window = widePages
 	}
@@ -218,7 +218,7 @@ func (w *spread) proceed() {
 		w.result.Sum = nil
 	}
 	slices.SortFunc(w.result.Parts, func(a, b *pb.WideResult_Part) int { return bytes.Compare(a.Bounds.Start, b.Bounds.Start) })
-	w.response.Erased, w.result.TookUs = keys.Normalize(w.response.Erased), uint32((w.cfg.Runtime.Mono() - w.began).Microseconds())
+	w.response.Erased = keys.Normalize(w.response.Erased)
 	w.gathered.Add(-int64(w.bytes))
 	w.request.Done(w.response)
 }
