@@ -9,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/fair"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
@@ -60,7 +61,7 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 		done(resp)
 	}
 	if m != nil {
-		reply = m.timed(req, m.withNewDate(req, reply))
+		reply = timed(m.rt, req, m.withNewDate(req, reply))
 		if err := cmp.Or(m.checkMayJudge(req), m.policy().CheckRestoredIn(req), m.router.Admit(req)); err != nil {
 			reply(pb.Failure(err))
 			return
@@ -79,13 +80,13 @@ func (n *Node) Handle(req *pb.Request, done func(*pb.Response)) {
 }
 
 // timed has the answer say how long the node took, for a job's stopwatch. Gets and transactions are spared the cost.
-func (m *member) timed(req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
+func timed(rt sched.Runtime, req *pb.Request, reply func(*pb.Response)) func(*pb.Response) {
 	if req.GetGet() != nil || req.GetTxn() != nil {
 		return reply
 	}
-	began := m.rt.Mono()
+	began := rt.Mono()
 	return func(resp *pb.Response) {
-		resp.TookUs = uint32((m.rt.Mono() - began).Microseconds())
+		resp.TookUs = uint32((rt.Mono() - began).Microseconds())
 		reply(resp)
 	}
 }
