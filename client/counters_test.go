@@ -257,7 +257,7 @@ func TestAPlainRewindIsRefusedIfItReversesOneThatLoweredACounter(t *testing.T) {
 }
 
 func TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber(t *testing.T) {
-	for _, number := range []string{"left/t7", "n/t7"} {
+	for number, drop := range map[string]func([]byte) client.Write{"left/t7": client.Delete, "n/t7": func(key []byte) client.Write { return client.Put(key, []byte("0")) }} {
 		for name, filter := range map[string]client.Filter{"plain": {}, "filtered": {Tags: []string{"bad"}}} {
 			t.Run(number+" "+name, func(t *testing.T) {
 				s := newCounting(t)
@@ -265,7 +265,7 @@ func TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber(t *testing.T) {
 				s.ok(err)
 				key := s.named(number)
 				dropCounter := func() client.Timestamp {
-					done, err := s.Txn(ctx, client.Txn{Tag: "cleaner", Then: []client.Write{client.Delete(key)}, Force: true})
+					done, err := s.Txn(ctx, client.Txn{Tag: "cleaner", Then: []client.Write{drop(key)}, Force: true})
 					s.ok(err)
 					return done.At
 				}
@@ -289,6 +289,43 @@ func TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestADeletedCounterGoesOnFromItsNumber(t *testing.T) {
+	s := newCounting(t)
+	force := func(writes ...client.Write) {
+		_, err := s.Txn(ctx, client.Txn{Tag: "cleaner", Then: writes, Force: true})
+		s.ok(err)
+	}
+	for i, drop := range []func([]byte) client.Write{client.Delete, func(key []byte) client.Write { return client.DeleteSpan(client.Prefix(key)) }} {
+		name := fmt.Sprint("n/", i)
+		key := s.named(name)
+		s.txn("app", client.Add(key, 3), s.put("invoice/3", "good"))
+		force(drop(key))
+		to := s.txn("app", client.Delete(key)) // which changes nothing
+		s.txn("bad", client.Delete(s.named("invoice/3")))
+		s.rewind(s.repairOf(to, "bad")) // no number can come twice, so it is not refused
+		s.holds("invoice/3", "good")
+
+		v, err := s.Get(ctx, key)
+		s.fails(err, client.ErrNotFound)
+		s.same(len(v.Value), 0)
+		for _, value := range []string{"0", "1", "3"} {
+			_, err = s.Put(ctx, key, []byte(value))
+			s.fails(err, client.ErrInvalid)
+		}
+		drawn, err := s.Txn(ctx, client.Txn{Then: []client.Write{s.put("invoice/4", "good"), client.Add(key, 10)}})
+		s.ok(err)
+		s.same(drawn.Sums, []int64{13})
+		force(drop(key))
+		s.txn("support", client.Add(key, 0))
+		s.holds(name, "13")
+		force(drop(key))
+		force(client.Put(key, []byte("0"))) // the one way to start again
+		s.txn("app", client.Add(key, 1))
+		s.holds(name, "1")
+		s.txn("app", client.Add(key, 100))
 	}
 }
 

@@ -13,12 +13,17 @@ import (
 // LoweredNumber is a number that a repair would leave lower than it has been, so that it would be issued twice.
 type LoweredNumber struct {
 	Key []byte
-	// Now is 0 if the key holds no number.
+	// Now is what an add starts from: 0 if the key holds no number, unless it is a deleted counter. That has kept its number, which may be Was.
 	Was, Now int64
 }
 
 func listLowered(all []LoweredNumber) string {
-	return listFew(all, func(n LoweredNumber) string { return fmt.Sprintf("%.80q from %d to %d", n.Key, n.Was, n.Now) })
+	return listFew(all, func(n LoweredNumber) string {
+		if n.Now == n.Was {
+			return fmt.Sprintf("%.80q, deleted at %d", n.Key, n.Was)
+		}
+		return fmt.Sprintf("%.80q from %d to %d", n.Key, n.Was, n.Now)
+	})
 }
 
 // counterVerdict is what counters have to say against a preview's rewind.

@@ -150,8 +150,12 @@ type Version struct {
 }
 
 func versionOf(v *pb.Version) Version {
+	value := slices.Clip(v.GetValue())
+	if !v.GetExists() { // see keys.Remembers
+		value = nil
+	}
 	return Version{
-		Value: slices.Clip(v.GetValue()), At: Timestamp(v.GetAt()), Tag: v.GetTag(), User: v.GetUser(),
+		Value: value, At: Timestamp(v.GetAt()), Tag: v.GetTag(), User: v.GetUser(),
 		Added: v.GetAdded(), Amount: v.GetAmount(), Exists: v.GetExists(), Pending: v.GetPending(),
 		Transaction: transactionID(v.GetAt(), v.GetTransaction()),
 	}

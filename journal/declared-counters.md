@@ -83,3 +83,25 @@ Someone who had not written the change compared the scripts and the tests with t
 
 It also ran an upgrade from 0.5.0 with a list to leave. Before cluster version 6 a repair still leaves a deleted counter deleted, as 0.5.0 does, since old ranges cannot answer the question.
 After it, the old command could neither lower a counter nor get such a repair through. Its preview under `--ignore-always-leave` shows a counter set back, which the node then leaves or refuses.
+
+## One rule for deletions
+
+Every trial found another way for records to come back above a deleted counter, and each fix searched history a little further: other transactions, five minutes earlier, the backups.
+No search can be complete, since history ends. A tenant's counter is deleted on Monday and its invoices on Tuesday, and on Wednesday those are brought back.
+
+| Option | Verdict |
+|---|---|
+| Search the whole window, and all later backups | It still ends somewhere. A week at 4,000 draws a second is 2.4 billion versions for each restore. |
+| A service follows the counters, and records each fall in the meta range | It covers every source of a fall. But each closed tenant then refuses every reviving repair for ever, so it needs a command to forget them, a pin, and erasure of its own. |
+| Each version carries the most that the key has been | A forced put is also how a mistaken jump is taken back, or a year begun. Remembering past it needs that same command. |
+| No deletion, even by force | The smallest. But a tenant's prefix could then not be deleted in one go. |
+| **The deletion keeps the number, and the next draw goes on from it** | Chosen. The guard moves from the repair to the draw, which needs no history. |
+
+The number is the deletion's value, so logs, snapshots and backups carry it with no new field. Collection and a full backup keep such a deletion, and clients never see its value.
+An add on top of it is stored as an add of the sum, so chains replay as before. A put must pass the kept number, which stops a service that counts by compare-and-set until `ebb add KEY 0` brings the key back.
+A group's lock holds writes as they were asked for, so these few run alone. A span delete that is too large to list its keys is refused if it has a counter.
+
+So a declared counter goes back only when an administrator names it and forces a lower number, and a deleted one no longer refuses the revival of another tenant's records.
+A repair that takes back the deletion's own transaction, or a restore whose backup has the key, still asks for it to be brought back, since the application may read it.
+
+**The searches stay.** I had hoped to delete them. But a list of keys that are merely left may name outboxes, whose deleted rows cannot be kept for ever, and a first incident comes before the declaration.

@@ -43,7 +43,7 @@ func TestOnlyAnAdministratorLowersACounter(t *testing.T) {
 		s.run("ebb %s 2>&1 || true", write).says("is a counter")
 		s.run("ebb %s --force --token-file token 2>&1 || true", write).says("admin")
 		s.run("ebb get counter/a").prints("5\n")
-		s.run("ebb %s --force; ebb put counter/a 5", write)
+		s.run("ebb %s --force; ebb put counter/a 5 --force", write)
 	}
 	s.exits(2, "ebb put note text; ebb settings --counters no").says("holds no whole number", "--always-leave")
 }
@@ -98,10 +98,10 @@ func TestAForcedWriteIsInTheAuditLog(t *testing.T) {
 	s.run("for i in $(seq 300); do ebb audit --action forced | grep forced && break; sleep 0.2; done").says("forced write", "1 request")
 }
 
-func TestAFixIsRefusedIfAnotherWriterDeletedTheCounter(t *testing.T) {
+func TestAFixIsRefusedIfAnotherWriterLoweredTheCounter(t *testing.T) {
 	t.Parallel()
 	s, _ := startWith(t, devcluster.Options{Nodes: 1})
-	s.run("ebb settings --counters n/; ebb txn add n/a 3 put invoice/3 100; ebb del n/a --force; ebb del invoice/3 --tag bad")
+	s.run("ebb settings --counters n/; ebb txn add n/a 3 put invoice/3 100; ebb put n/a 0 --force; ebb del invoice/3 --tag bad")
 	const fix = "ebb fix --revert --prefix invoice/ --only-tag bad --yes"
 	s.exits(2, fix).says("deleted or lowered a number")
 	s.run("! %s --no-preview && ! ebb get invoice/3", fix).says("deleted or lowered a number")

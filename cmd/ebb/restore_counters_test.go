@@ -3,20 +3,18 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-// startWithCounters backs up two counters at 3, and returns the command that restores that moment.
-func startWithCounters(t *testing.T) (s *shell, restore string) {
+// startWithCounters backs up two counters at 3, and returns the command that restores that moment. setting is the flag that names them.
+func startWithCounters(t *testing.T, setting string) (s *shell, restore string) {
 	t.Helper()
 	s, _ = startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
-	s.run("ebb settings --counters n/; ebb txn add n/a 3 add n/b 3 put t/3 good; ebb backup start $ROOT/b --every 1h")
+	s.run("ebb settings --no-counters; ebb settings %s n/; ebb txn add n/a 3 add n/b 3 put t/3 good; ebb backup start $ROOT/b --every 1h", setting)
 	good := s.now()
 	s.run("ebb backup run $ROOT/b")
 	return s, fmt.Sprintf("ebb restore $ROOT/b --prefix t/ --at %s --yes", good)
@@ -31,7 +29,7 @@ func (s *shell) forgetDraws(restore string) {
 
 func TestARestoreRaisesACounterPastDrawsThatOnlyTheClusterHas(t *testing.T) {
 	t.Parallel()
-	s, restore := startWithCounters(t)
+	s, restore := startWithCounters(t, "--always-leave")
 	s.run("ebb txn add n/a 4 add n/b 6; ebb txn --force del-prefix t/ del-prefix n/a put n/b 1; ebb add n/a 1")
 	s.exits(2, "%s", restore).says(`"n/a" from 7 to 1`, `"n/b" from 9 to 1`)
 	s.run("%s --raise-counters", restore)
@@ -40,7 +38,7 @@ func TestARestoreRaisesACounterPastDrawsThatOnlyTheClusterHas(t *testing.T) {
 
 func TestARestoreRaisesACounterPastDrawsThatOnlyTheBackupsHave(t *testing.T) {
 	t.Parallel()
-	s, restore := startWithCounters(t)
+	s, restore := startWithCounters(t, "--always-leave")
 	s.run("cp -r $ROOT/b $ROOT/old")
 	s.run("ebb txn add n/a 4 add n/b 1; ebb txn --force del-prefix t/ del n/a; ebb backup run $ROOT/b --full; ebb add n/a 1")
 	s.forgetDraws("ebb backup run $ROOT/b; " + strings.Replace(restore, "$ROOT/b", "$ROOT/old", 1)) // each backup moves the job's pin on
@@ -50,7 +48,7 @@ func TestARestoreRaisesACounterPastDrawsThatOnlyTheBackupsHave(t *testing.T) {
 
 func TestARestoreDoesNotRaiseACounterWhoseDrawsAreForgotten(t *testing.T) {
 	t.Parallel()
-	s, restore := startWithCounters(t)
+	s, restore := startWithCounters(t, "--always-leave")
 	s.run("ebb backup stop $ROOT/b; ebb add n/a 4; ebb txn --force del-prefix t/ del n/a")
 	s.forgetDraws(restore)
 	for _, flags := range []string{"", "--raise-counters", "--raise-counters --no-preview"} {
@@ -61,29 +59,45 @@ func TestARestoreDoesNotRaiseACounterWhoseDrawsAreForgotten(t *testing.T) {
 	s.run("ebb scan --all").prints("n/a\t100\nn/b\t3\nt/3\tgood\n")
 }
 
-func TestARestoreMissesACounterThatFellButIsNotBelowTheBackups(t *testing.T) {
+func TestARestoreRaisesACounterThatFellButIsNotBelowTheBackups(t *testing.T) {
 	t.Parallel()
-	s, restore := startWithCounters(t)
-	s.run("ebb add n/a 4; ebb txn --force del-prefix t/ put n/a 5; %s --raise-counters", restore)
-	var verdict error
-	if next := strings.TrimSpace(s.run("ebb add n/a 1").stdout); next != "8" {
-		verdict = fmt.Errorf("the draw after 7 is %s", next)
+	for _, setting := range []string{"--counters", "--always-leave"} {
+		for _, past := range []bool{false, true} {
+			t.Run(fmt.Sprint(setting, " past the window: ", past), func(t *testing.T) {
+				t.Parallel()
+				s, restore := startWithCounters(t, setting)
+				s.run("ebb txn add n/a 4 add n/b 4 add n/new 7; ebb txn --force del-prefix t/ put n/a 5 put n/b 1 put n/new 2; ebb add n/b 4")
+				if setting == "--always-leave" {
+					s.run("ebb put n/sent 17; ebb del n/sent") // as in an outbox
+				}
+				if past {
+					s.run("ebb settings --retention 3s --yes")
+					s.eventually(fmt.Sprintf("ebb backup run $ROOT/b; ! ebb get n/a --as-of %s", s.now()))
+					s.run("sleep 3; ebb backup run $ROOT/b") // the ranges keep history a little longer than they serve it
+				}
+				s.exits(2, "%s", restore).says(`"n/a" from 7 to 5`, `"n/b" from 7 to 5`, `"n/new" from 7 to 2`)
+				s.exits(2, "%s --no-preview", restore).says("--raise-counters")
+				s.run("%s --raise-counters", restore)
+				s.run("ebb scan --all").prints("n/a\t7\nn/b\t7\nn/new\t7\nt/3\tgood\n")
+			})
+		}
 	}
-	knownbug.Shows(t, "the draw after 7 is 6", verdict)
 }
 
-func TestARestoreWithUntilChangesNothingAfterItsUndo(t *testing.T) {
+func TestADeletedCounterKeepsItsNumberPastTheWindow(t *testing.T) {
 	t.Parallel()
-	s, restore := startWithCounters(t)
-	s.run("ebb put t/3 bad")
-	restore += " --until " + s.now()
-	s.run("%s --yes", s.run("%s", restore).suggested("ebb undo"))
-	again := s.run("%s 2>&1", restore).stdout
-	var verdict error
-	if s.run("ebb get t/3").stdout != "good\n" {
-		verdict = errors.New(again)
-	}
-	knownbug.Shows(t, "changes nothing", verdict)
-	s.run("ebb undo 2 --yes")
-	s.run("ebb get t/3").prints("good\n")
+	s, restore := startWithCounters(t, "--counters")
+	s.run("ebb backup stop $ROOT/b; ebb txn add n/a 4 add n/b 4 add n/new 7 put t/gone x; ebb txn --force del-prefix t/ del-prefix n/")
+	deleted := s.now()
+	s.run("ebb settings --retention 3s --yes")
+	s.eventually(fmt.Sprintf("! ebb get n/a --as-of %s", deleted))
+	s.run("ebb add n/b 1").prints("8\n")
+	s.exits(2, "%s", restore).says(`"n/a", deleted at 7`).lacks("n/b").lacks("n/new")
+	s.run("%s --raise-counters", restore)
+	s.run("ebb scan --all").prints("n/a\t7\nn/b\t8\nt/3\tgood\n")
+	s.run("ebb backup run $ROOT/whole >&2; ebb add n/new 1").prints("8\n")
+
+	restored, _ := startWithRoot(t, strings.TrimSpace(s.run("echo $ROOT").stdout), devcluster.Options{Nodes: 1, Unformed: true})
+	restored.run("ebb init --restore $ROOT/whole")
+	restored.run("ebb add n/new 1").prints("8\n")
 }

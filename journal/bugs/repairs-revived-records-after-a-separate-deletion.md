@@ -40,5 +40,5 @@ A client and a node that are both of 0.5.0 run nothing of this release, and so r
 
 The restore's new field at first broke restores against old nodes, which refuse a field that they do not know. The client now sends it again without.
 
-**Tests.** `TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber`, `TestAnOutboxDoesNotStopARewindThatRevivesKeys`, `TestAFixIsRefusedIfAnotherWriterDeletedTheCounter`,
+**Tests.** `TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber`, `TestAnOutboxDoesNotStopARewindThatRevivesKeys`, `TestAFixIsRefusedIfAnotherWriterLoweredTheCounter`,
 `TestNoRepairLeavesANumberTooLowBeforeTheUpgradeEnds` and `TestARestoreLeavesNoNumberTooLowIfTheCommandOrTheNodeIsNew`.

@@ -13,6 +13,7 @@ func init() {
 	faults = append(faults,
 		inStorm("a put may repeat the number", "base/keys/counters.go", " || n == was && held.Exists", ""),
 		inStorm("a span delete takes it along", "kv/eval/eval.go", "e.Counters.Has(key)", "false && $0"),
+		inStorm("a deletion forgets its number", "base/keys/counters.go", "wasNumber && was > 0", "false && $0"),
 		inStorm("--ignore-always-leave sets it back", "base/keys/counters.go", "return CountersOf(s).Spans()\n", "return nil\n"),
 		byClient("a group's member is not checked", "TestOfRacingPutsOfOneNumberOnlyOneCommits", "kv/commit/group.go", "Counters: p.replica.Counters(t), ", ""),
 		byClient("only the client asks", "TestTheNodesAskUntilCountersAreDeclared", "cluster/rewind/always_leave.go", "NoCounters: said", "NoCounters: said || true"),

@@ -7,7 +7,7 @@ func init() {
 			{"cluster/fix.noteConcerned", " || w.Backup != nil", ""},
 		}},
 		{name: "live restore: it overwrites what came after the damage", scenario: busy, edits: []edit{
-			{"cluster/fix.compare", "d.held = d.now.Last", "d.held = nil"},
+			{"cluster/fix.compare", "d.held = later.of(d.key, d.now, until)", "_ = later"},
 		}},
 		{name: "live restore: it asks only the ranges what came after the damage", scenario: later, edits: []edit{
 			{"cluster/fix.newSource", "r.Until < s.To", "false"},

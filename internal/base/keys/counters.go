@@ -9,12 +9,19 @@ import (
 
 // A counter issues numbers, so it must never go back. Ebb cannot tell one from a balance by its writes, and so a cluster declares
 // its counters. Then every repair leaves them, and the ranges accept only the writes that raise them.
+//
+// A forced deletion does not lower a counter either. Its version keeps the number as its value, is never collected, and is copied
+// to backups. The next draw goes on from there, so it does not matter which records come back, how, or when.
 
 // Counters is the keys that a cluster has declared so. The zero value has none.
-type Counters struct{ prefixes [][]byte }
+type Counters struct {
+	prefixes [][]byte
+	// Forced lets a transaction lower and delete them.
+	Forced bool
+}
 
 // CountersOf returns those of some settings, which may be nil.
-func CountersOf(s *pb.Settings) Counters { return Counters{s.GetCounters()} }
+func CountersOf(s *pb.Settings) Counters { return Counters{prefixes: s.GetCounters()} }
 
 // Any reports whether some key is a counter.
 func (c Counters) Any() bool { return len(c.prefixes) > 0 }
@@ -97,26 +104,45 @@ func (c Counters) Count(t *pb.Txn) (n int) {
 	return n
 }
 
-// CheckCounterWrite refuses a write unless it raises a counter that holds a version. A put may also start an absent one at 0.
-// The refusal does not tell what the counter holds, since the writer may have no right to read it.
-func CheckCounterWrite(w *pb.Write, held *pb.Version) error {
-	was, wasNumber := Number(held.Exists, held.Value)
-	switch n, isNumber := Number(true, w.Value); {
-	case w.Kind == pb.Write_DELETE && held.Exists:
-		return ErrCounterDeleted(w.Key)
-	case w.Kind == pb.Write_ADD && w.Amount <= 0:
-		return refuseCounterWrite(w.Key, "an add to it must be above zero")
-	case w.Kind != pb.Write_PUT:
-	case !isNumber:
-		return refuseCounterWrite(w.Key, "its value must be a whole number")
-	case !wasNumber || n < was || n == was && held.Exists:
-		return refuseCounterWrite(w.Key, "a put must raise it")
-	}
-	return nil
+// Remembers reports whether a version is a counter's deletion, which keeps its number.
+func Remembers(exists bool, value []byte) bool { return !exists && len(value) > 0 }
+
+// Drawn returns the number that a counter's next draw goes on from.
+func Drawn(exists bool, value []byte) (n int64, ok bool) {
+	return Number(exists || len(value) > 0, value)
 }
 
-// ErrCounterDeleted refuses the deletion of a counter.
-func ErrCounterDeleted(key []byte) error { return refuseCounterWrite(key, "it cannot be deleted") }
+// Write returns a write to a counter that holds a version, as it is to be carried out. Unless it is forced, it must raise the counter.
+// A put may also start a new one at 0, and an add of 0 brings a deleted one back.
+// The refusal does not tell what the counter holds, since the writer may have no right to read it.
+func (c Counters) Write(w *pb.Write, held *pb.Version) (*pb.Write, error) {
+	was, wasNumber := Drawn(held.Exists, held.Value)
+	deleted := Remembers(held.Exists, held.Value)
+	switch n, isNumber := Number(true, w.Value); {
+	case c.Forced:
+	case w.Kind == pb.Write_DELETE && held.Exists:
+		return nil, refuseCounterWrite(w.Key, "it cannot be deleted")
+	case w.Kind == pb.Write_ADD && (w.Amount < 0 || w.Amount == 0 && !deleted):
+		return nil, refuseCounterWrite(w.Key, "an add to it must be above zero")
+	case w.Kind != pb.Write_PUT:
+	case !isNumber:
+		return nil, refuseCounterWrite(w.Key, "its value must be a whole number")
+	case deleted && n <= was:
+		return nil, refuseCounterWrite(w.Key, "a put must raise it past the number that it was deleted with (an add of 0 brings that back)")
+	case !wasNumber || n < was || n == was && held.Exists:
+		return nil, refuseCounterWrite(w.Key, "a put must raise it")
+	}
+	switch sum, fits := Add(was, w.Amount); {
+	case w.Kind == pb.Write_DELETE && wasNumber && was > 0:
+		return &pb.Write{Kind: w.Kind, Key: w.Key, Value: NumberValue(was), Premises: w.Premises}, nil
+	case w.Kind != pb.Write_ADD || !deleted:
+		return w, nil
+	case !fits:
+		return nil, invalid("adding %d to the deleted counter %.200q overflows a signed 64-bit integer", w.Amount, w.Key)
+	default: // to an add, a deleted key holds 0
+		return &pb.Write{Kind: w.Kind, Key: w.Key, Amount: sum, Premises: w.Premises}, nil
+	}
+}
 
 func refuseCounterWrite(key []byte, rule string) error {
 	return invalid("%.200q is a counter, so %s, or its numbers could be issued twice; an administrator can force the write", key, rule)

@@ -30,7 +30,7 @@ type LoweredNumber struct {
 	// The transaction's timestamp.
 	At  int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	Was int64 `protobuf:"zigzag64,3,opt,name=was,proto3" json:"was,omitempty"`
-	// It is not set if the key holds no number.
+	// It is not set if the key holds no number. For a deleted counter it is the number that was kept, which may be was.
 	Now *int64 `protobuf:"zigzag64,4,opt,name=now,proto3,oneof" json:"now,omitempty"`
 	// Set if the transaction deleted a key that had been written only once: when that put was.
 	PutOnceAt     int64 `protobuf:"varint,5,opt,name=put_once_at,json=putOnceAt,proto3" json:"put_once_at,omitempty"`

@@ -44,3 +44,6 @@ func AddLaterWriter(list []*LaterWriter, w *LaterWriter) []*LaterWriter {
 	list = slices.Insert(list, i, w.CloneVT())
 	return list[:min(len(list), maxLaterWriters)]
 }
+
+// MostEarlier bounds KeyChange.earlier.
+const MostEarlier = 15

@@ -1035,7 +1035,7 @@ type ChangesQuery struct {
 	All bool `protobuf:"varint,1,opt,name=all,proto3" json:"all,omitempty"`
 	// Sets KeyChange.units and own_units.
 	Units bool `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
-	// Lists the keys that exist as well, and sets only KeyChange.last, exists and value.
+	// Lists the keys that exist as well, and sets only KeyChange.last, earlier, exists and value. Of the span deletes it lists those that are new and on.
 	Values        bool `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1106,10 +1106,12 @@ type KeyChange struct {
 	Units    []uint64 `protobuf:"fixed64,6,rep,packed,name=units,proto3" json:"units,omitempty"`
 	OwnUnits []uint64 `protobuf:"fixed64,7,rep,packed,name=own_units,json=ownUnits,proto3" json:"own_units,omitempty"`
 	// For a span, which starts at key.
-	Span          bool   `protobuf:"varint,8,opt,name=span,proto3" json:"span,omitempty"`
-	End           []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
-	Exists        bool   `protobuf:"varint,10,opt,name=exists,proto3" json:"exists,omitempty"`
-	Value         []byte `protobuf:"bytes,11,opt,name=value,proto3" json:"value,omitempty"`
+	Span   bool   `protobuf:"varint,8,opt,name=span,proto3" json:"span,omitempty"`
+	End    []byte `protobuf:"bytes,9,opt,name=end,proto3" json:"end,omitempty"`
+	Exists bool   `protobuf:"varint,10,opt,name=exists,proto3" json:"exists,omitempty"`
+	Value  []byte `protobuf:"bytes,11,opt,name=value,proto3" json:"value,omitempty"`
+	// For a restore, the changes before last, newest first: up to MostEarlier, and none if nothing can have reversed last.
+	Earlier       []*Writing `protobuf:"bytes,12,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1221,11 +1223,23 @@ func (x *KeyChange) GetValue() []byte {
 	return nil
 }
 
+func (x *KeyChange) GetEarlier() []*Writing {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 type Writing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
-	Tag           string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
-	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	At    int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Tag   string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	User  string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	// As in KeyVersion. Only a restore is told these.
+	RewoundTo int64  `protobuf:"varint,4,opt,name=rewound_to,json=rewoundTo,proto3" json:"rewound_to,omitempty"`
+	Switched  []byte `protobuf:"bytes,5,opt,name=switched,proto3" json:"switched,omitempty"`
+	// Several transactions made it, and a rewind may have switched only some.
+	Shared        bool `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1279,6 +1293,27 @@ func (x *Writing) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *Writing) GetRewoundTo() int64 {
+	if x != nil {
+		return x.RewoundTo
+	}
+	return 0
+}
+
+func (x *Writing) GetSwitched() []byte {
+	if x != nil {
+		return x.Switched
+	}
+	return nil
+}
+
+func (x *Writing) GetShared() bool {
+	if x != nil {
+		return x.Shared
+	}
+	return false
 }
 
 // FixKey is what one key's own history shows.
@@ -1548,7 +1583,7 @@ const file_fix_proto_rawDesc = "" +
 	"\fChangesQuery\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\bR\x05units\x12\x16\n" +
-	"\x06values\x18\x03 \x01(\bR\x06values\"\xa2\x02\n" +
+	"\x06values\x18\x03 \x01(\bR\x06values\"\xcd\x02\n" +
 	"\tKeyChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x04last\x18\x02 \x01(\v2\x0f.ebb.v1.WritingR\x04last\x12+\n" +
@@ -1561,11 +1596,16 @@ const file_fix_proto_rawDesc = "" +
 	"\x03end\x18\t \x01(\fR\x03end\x12\x16\n" +
 	"\x06exists\x18\n" +
 	" \x01(\bR\x06exists\x12\x14\n" +
-	"\x05value\x18\v \x01(\fR\x05value\"?\n" +
+	"\x05value\x18\v \x01(\fR\x05value\x12)\n" +
+	"\aearlier\x18\f \x03(\v2\x0f.ebb.v1.WritingR\aearlier\"\x92\x01\n" +
 	"\aWriting\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\"\xd6\x01\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x1d\n" +
+	"\n" +
+	"rewound_to\x18\x04 \x01(\x03R\trewoundTo\x12\x1a\n" +
+	"\bswitched\x18\x05 \x01(\fR\bswitched\x12\x16\n" +
+	"\x06shared\x18\x06 \x01(\bR\x06shared\"\xd6\x01\n" +
 	"\x06FixKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12(\n" +
 	"\x06claims\x18\x03 \x03(\v2\x10.ebb.v1.FixClaimR\x06claims\x12\x14\n" +
@@ -1659,15 +1699,16 @@ var file_fix_proto_depIdxs = []int32{
 	12, // 12: ebb.v1.FixQuery.changes:type_name -> ebb.v1.ChangesQuery
 	14, // 13: ebb.v1.KeyChange.last:type_name -> ebb.v1.Writing
 	14, // 14: ebb.v1.KeyChange.replaced:type_name -> ebb.v1.Writing
-	16, // 15: ebb.v1.FixKey.claims:type_name -> ebb.v1.FixClaim
-	10, // 16: ebb.v1.FixKey.later_writers:type_name -> ebb.v1.LaterWriter
-	1,  // 17: ebb.v1.FixClaim.state:type_name -> ebb.v1.FixClaim.State
-	7,  // 18: ebb.v1.FixClaim.why:type_name -> ebb.v1.FixConflict
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 15: ebb.v1.KeyChange.earlier:type_name -> ebb.v1.Writing
+	16, // 16: ebb.v1.FixKey.claims:type_name -> ebb.v1.FixClaim
+	10, // 17: ebb.v1.FixKey.later_writers:type_name -> ebb.v1.LaterWriter
+	1,  // 18: ebb.v1.FixClaim.state:type_name -> ebb.v1.FixClaim.State
+	7,  // 19: ebb.v1.FixClaim.why:type_name -> ebb.v1.FixConflict
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fix_proto_init() }

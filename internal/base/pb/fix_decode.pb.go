@@ -308,6 +308,8 @@ func (m *KeyChange) decode(data []byte, borrow bool) error {
 			m.Exists = d.varint() != 0
 		case 11:
 			m.Value = d.bytes()
+		case 12:
+			d.check(appendNew(&m.Earlier).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -327,6 +329,12 @@ func (m *Writing) decode(data []byte, borrow bool) error {
 			m.Tag = d.string()
 		case 3:
 			m.User = d.string()
+		case 4:
+			m.RewoundTo = int64(d.varint())
+		case 5:
+			m.Switched = d.bytes()
+		case 6:
+			m.Shared = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -365,6 +365,13 @@ func (m *KeyChange) CloneVT() *KeyChange {
 		copy(tmpBytes, rhs)
 		r.Value = tmpBytes
 	}
+	if rhs := m.Earlier; rhs != nil {
+		tmpContainer := make([]*Writing, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Earlier = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +391,13 @@ func (m *Writing) CloneVT() *Writing {
 	r.At = m.At
 	r.Tag = m.Tag
 	r.User = m.User
+	r.RewoundTo = m.RewoundTo
+	r.Shared = m.Shared
+	if rhs := m.Switched; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Switched = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1326,6 +1340,18 @@ func (m *KeyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Earlier) > 0 {
+		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Earlier[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if len(m.Value) > 0 {
 		i -= len(m.Value)
 		copy(dAtA[i:], m.Value)
@@ -1452,6 +1478,28 @@ func (m *Writing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Shared {
+		i--
+		if m.Shared {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Switched) > 0 {
+		i -= len(m.Switched)
+		copy(dAtA[i:], m.Switched)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Switched)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.RewoundTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewoundTo))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.User) > 0 {
 		i -= len(m.User)
@@ -2051,6 +2099,12 @@ func (m *KeyChange) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Earlier) > 0 {
+		for _, e := range m.Earlier {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2071,6 +2125,16 @@ func (m *Writing) SizeVT() (n int) {
 	l = len(m.User)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RewoundTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RewoundTo))
+	}
+	l = len(m.Switched)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Shared {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -5,11 +5,13 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // A restore that keeps what was written after the damage must know which keys have changed since. The ranges have forgotten any
@@ -69,15 +71,15 @@ func (j *Jobs) readLater(ctx context.Context, from Destination, req *pb.ReadBack
 		return err
 	}
 	for _, v := range p.versions {
-		page.LaterKeys = append(page.LaterKeys, &pb.KeyChange{Key: v.key, Last: v.by})
+		page.LaterKeys = append(page.LaterKeys, &pb.KeyChange{Key: v.key, Last: v.by[0], Earlier: v.by[1:]})
 	}
 	page.Resume, page.LaterSpans = p.end, p.deleted
 	return nil
 }
 
-// NumbersSince passes on every number that the keys of some spans were given after a moment, up to the latest backup, whose time it returns.
-// The error is CONFLICT if the backups have a gap in that time, or are another cluster's.
-func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, saw func(key []byte, number int64)) (upTo int64, _ error) {
+// NumbersSince passes on the versions of some spans after a moment, up to the latest backup, whose time it returns. It leaves out erased keys.
+// The error is CONFLICT if the backups have a gap in that time, or are another cluster's. It is LIMIT, with none passed on, if it would read more than limit bytes, unless that is 0.
+func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, limit uint64, saw func(*pb.KeyVersion)) (upTo int64, _ error) {
 	from, err := j.open(url)
 	if err != nil {
 		return 0, err
@@ -90,44 +92,67 @@ func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, a
 	if err != nil {
 		return 0, err
 	}
-	p := &rowPage{spans: spans}
-	errs := make([]error, len(later.Files))
-	sched.Parallel(from.rt, len(errs), readWidth, func(i int) {
-		file, err := from.openFile(ctx, later.Files[i])
-		if errs[i] = err; err != nil {
-			return
-		}
-		errs[i] = file.eachBlock(ctx, p.wants, func(block *pb.BackupBlock, _ int) error {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			for _, v := range block.Versions {
-				if n, ok := keys.Number(v.Exists, v.Value); ok && v.Exists && v.At > after && keys.Has(spans, v.Key) {
-					saw(v.Key, n)
-				}
+	erased, err := j.erasedFrom(ctx, from)
+	if err != nil {
+		return 0, err
+	}
+	p := &rowPage{spans: keys.Subtract(spans, erased)}
+	eachBlock := func(wants func(*pb.BackupIndex_Entry) bool) error {
+		errs := make([]error, len(later.Files))
+		sched.Parallel(from.rt, len(errs), readWidth, func(i int) {
+			file, err := from.openFile(ctx, later.Files[i])
+			if errs[i] = err; err != nil {
+				return
 			}
-			return ctx.Err()
+			errs[i] = file.eachBlock(ctx, wants, func(block *pb.BackupBlock, _ int) error {
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				for _, v := range block.Versions {
+					if v.At > after && keys.Has(p.spans, v.Key) {
+						saw(v)
+					}
+				}
+				return ctx.Err()
+			})
 		})
-	})
-	return latest.At, cmp.Or(errs...)
+		return cmp.Or(errs...)
+	}
+	if limit > 0 {
+		var size atomic.Uint64
+		measure := func(e *pb.BackupIndex_Entry) bool {
+			if p.wants(e) {
+				size.Add(e.Size)
+			}
+			return false
+		}
+		if err := eachBlock(measure); err != nil {
+			return 0, err
+		} else if size.Load() > limit {
+			return 0, pb.Errorf(pb.Code_LIMIT, "the backups have too many versions of these keys")
+		}
+	}
+	return latest.At, eachBlock(p.wants)
 }
 
-// addDeleted notes the span deletes of a file that were made or switched in the page's time.
+// addDeleted notes the span deletes of a file that were made in the page's time.
 func (p *rowPage) addDeleted(file *pb.Span, pieces []*pb.DeletedSpan) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, d := range pieces {
-		times := append([]int64{d.By.GetAt()}, d.Switched...)
-		i := slices.IndexFunc(times, func(at int64) bool { return at > p.after && at <= p.at })
-		if i < 0 {
+		if d.By.GetAt() <= p.after || d.By.GetAt() > p.at {
 			continue
 		}
 		for _, s := range keys.Clip(keys.Clip(p.spans, file), &pb.Span{Start: d.Start, End: d.End}) {
-			p.deleted = append(p.deleted, &pb.KeyChange{Key: slices.Clone(s.Start), End: slices.Clone(s.End), Span: true, Last: writingOf(times[i], d.By)})
+			p.deleted = append(p.deleted, &pb.KeyChange{Key: slices.Clone(s.Start), End: slices.Clone(s.End), Span: true, Last: writingOf(d.By)})
 		}
 	}
 }
 
 // writingOf copies from a block, whose memory is used again.
-func writingOf(at int64, v *pb.KeyVersion) *pb.Writing {
-	return &pb.Writing{At: at, Tag: strings.Clone(v.GetTag()), User: strings.Clone(v.GetUser())}
+func writingOf(v *pb.KeyVersion) *pb.Writing {
+	w := &pb.Writing{At: v.At, Tag: strings.Clone(v.Tag), User: strings.Clone(v.User), Shared: mvcc.ManyLinks(v.Links)}
+	if !v.Base { // that does not say what it switched, and so passes for a write
+		w.RewoundTo, w.Switched = v.RewoundTo, slices.Clone(v.Switched)
+	}
+	return w
 }

@@ -93,10 +93,11 @@ type version struct {
 	key, value []byte
 	at         int64
 	exists     bool
-	by         *pb.Writing
+	// by has the newest changes first.
+	by []*pb.Writing
 }
 
-func (v version) size() int { return len(v.key) + len(v.value) + rowOverhead }
+func (v version) size() int { return len(v.key) + len(v.value) + rowOverhead*max(len(v.by), 1) }
 
 func (p *rowPage) addFiles(ctx context.Context, from Destination, files []*pb.BackupFile) error {
 	// The first file is usually the full backup's. It fills the page, so the others are read only as far as that reaches.
@@ -140,15 +141,21 @@ func (p *rowPage) add(versions []*pb.KeyVersion) {
 	defer p.mu.Unlock()
 	var last version
 	for _, v := range versions { // by key, and newest first
-		if v.At <= p.at && v.At > p.after && !bytes.Equal(v.Key, last.key) && keys.Below(v.Key, p.end) && keys.Has(p.spans, v.Key) {
-			if p.after != 0 {
-				last = version{key: bytes.Clone(v.Key), at: v.At, by: writingOf(v.At, v)}
-			} else {
-				both := slices.Concat(v.Key, v.Value)
-				last = version{key: both[:len(v.Key)], value: both[len(v.Key):], at: v.At, exists: v.Exists}
-			}
-			p.versions, p.unmerged = append(p.versions, last), p.unmerged+last.size()
+		again := bytes.Equal(v.Key, last.key)
+		switch {
+		case v.At > p.at || v.At <= p.after || again && (p.after == 0 || len(last.by) > pb.MostEarlier) || !keys.Below(v.Key, p.end) || !keys.Has(p.spans, v.Key):
+			continue
+		case again:
+			last.by = append(last.by, writingOf(v))
+			p.versions[len(p.versions)-1], p.unmerged = last, p.unmerged+rowOverhead
+			continue
+		case p.after != 0:
+			last = version{key: bytes.Clone(v.Key), at: v.At, by: []*pb.Writing{writingOf(v)}}
+		default:
+			both := slices.Concat(v.Key, v.Value)
+			last = version{key: both[:len(v.Key)], value: both[len(v.Key):], at: v.At, exists: v.Exists}
 		}
+		p.versions, p.unmerged = append(p.versions, last), p.unmerged+last.size()
 	}
 	if p.unmerged > p.room {
 		p.merge()
@@ -158,6 +165,11 @@ func (p *rowPage) add(versions []*pb.KeyVersion) {
 // merge keeps the newest version of each key, for as many keys as there is room for, and at least one.
 func (p *rowPage) merge() {
 	slices.SortFunc(p.versions, func(a, b version) int { return cmp.Or(bytes.Compare(a.key, b.key), cmp.Compare(b.at, a.at)) })
+	for i := len(p.versions) - 1; i > 0 && p.after != 0; i-- {
+		if newer, older := &p.versions[i-1], p.versions[i]; bytes.Equal(newer.key, older.key) {
+			newer.by = newestChanges(append(newer.by, older.by...))
+		}
+	}
 	p.versions, p.unmerged = slices.CompactFunc(p.versions, func(a, b version) bool { return bytes.Equal(a.key, b.key) }), 0
 	size := 0
 	for i, v := range p.versions {
@@ -166,4 +178,13 @@ func (p *rowPage) merge() {
 			return
 		}
 	}
+}
+
+// newestChanges sorts a key's changes, and keeps as many as a pb.KeyChange has. Of two copies it keeps one that says what it switched.
+func newestChanges(all []*pb.Writing) []*pb.Writing {
+	slices.SortFunc(all, func(a, b *pb.Writing) int {
+		return cmp.Or(cmp.Compare(b.At, a.At), cmp.Compare(b.RewoundTo, a.RewoundTo))
+	})
+	all = slices.CompactFunc(all, func(a, b *pb.Writing) bool { return a.At == b.At })
+	return all[:min(len(all), 1+pb.MostEarlier)]
 }

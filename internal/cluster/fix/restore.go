@@ -2,7 +2,6 @@ package fix
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -20,7 +19,7 @@ import (
 type Backups interface {
 	Find(context.Context, *pb.FindBackup) (*pb.FoundBackup, error)
 	Read(context.Context, *pb.ReadBackup) (*pb.BackupRows, error)
-	NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, saw func(key []byte, number int64)) (upTo int64, _ error)
+	NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, limit uint64, saw func(*pb.KeyVersion)) (upTo int64, _ error)
 }
 
 // asFinal makes an error final if the backups lack something.
@@ -159,10 +158,8 @@ func (e *Env) compare(ctx context.Context, q *pb.FixQuery, files *pb.FoundBackup
 			}
 			continue
 		}
-		if until != 0 && d.now.GetLast().GetAt() > until {
-			d.held = d.now.Last
-		} else if !d.now.GetExists() {
-			d.held = later.of(d.key)
+		if until != 0 {
+			d.held = later.of(d.key, d.now, until)
 		}
 		differs(d)
 	}
@@ -198,35 +195,6 @@ func pairs(spans []*pb.Span, live []*pb.KeyChange, backedUp []rows.Row) func(yie
 			}
 		}
 	}
-}
-
-// laterChanges knows what has happened to absent keys after the damage. It must be asked in the order of keys.
-type laterChanges struct {
-	keys []*pb.KeyChange
-	// spans have yet to be reached, and farthest is the one before them that ends last.
-	spans    []*pb.KeyChange
-	farthest *pb.KeyChange
-}
-
-func newLaterChanges(changed, deleted []*pb.KeyChange) *laterChanges {
-	slices.SortFunc(deleted, func(a, b *pb.KeyChange) int {
-		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.Last.At, b.Last.At))
-	})
-	return &laterChanges{keys: changed, spans: deleted}
-}
-
-func (l *laterChanges) of(key []byte) *pb.Writing {
-	for ; len(l.spans) > 0 && bytes.Compare(l.spans[0].Key, key) <= 0; l.spans = l.spans[1:] {
-		if f := l.farthest; f == nil || len(f.End) > 0 && keys.Below(f.End, l.spans[0].End) {
-			l.farthest = l.spans[0]
-		}
-	}
-	if i, found := slices.BinarySearchFunc(l.keys, key, func(c *pb.KeyChange, key []byte) int { return bytes.Compare(c.Key, key) }); found {
-		return l.keys[i].Last
-	} else if l.farthest != nil && keys.Below(key, l.farthest.End) {
-		return l.farthest.Last
-	}
-	return nil
 }
 
 // restoredPage stands in for a range's answer to a query.
@@ -272,47 +240,4 @@ func (p *Plan) restoredChanges(ctx context.Context, spans []*pb.Span, listing *p
 	}
 	page.At, page.Changes, page.Count = p.at, changes, uint64(len(changes))
 	return page, nil
-}
-
-// mostLowered is how many numbers Lowered returns.
-const mostLowered = 1000
-
-// ErrLowered refuses a restore for which Lowered finds any.
-var ErrLowered = pb.Errorf(pb.Code_REFUSED, "it leaves numbers that have fallen since the backup, and would then be issued twice: "+
-	"add --raise-counters; or, if they are no counters, add --ignore-always-leave and name with --leave all that should stay")
-
-// Lowered returns the first numbers in some spans that are now lower than in a restore's backup, or gone, each with the most that it has been since.
-func (e *Env) Lowered(ctx context.Context, f *pb.Fix, spans []*pb.Span) (lowered []*pb.LoweredNumber, _ error) {
-	if len(spans) == 0 {
-		return nil, nil
-	}
-	at, err := e.Router.Instant(ctx, spans, false)
-	if err != nil {
-		return nil, err
-	}
-	restore := &pb.FixRestore{Url: f.GetRestore().Url, At: f.GetRestore().At}
-	spec := Spec{Spans: spans, To: at, Fix: &pb.Fix{At: f.At, Source: &pb.Fix_Restore{Restore: restore}}}
-	from := e.newSource(spec)
-	for err = from.next(ctx, nil); err == nil && len(spans) > 0 && len(lowered) < mostLowered; {
-		err = from.read(ctx, spans, func(files *pb.FoundBackup) error {
-			page, err := e.compare(ctx, spec.query(), files, spans, at, func(d difference) {
-				was, counted := keys.Number(true, d.value())
-				if now, isNumber := keys.Number(d.now.GetExists(), d.now.GetValue()); counted && isNumber && now < was {
-					lowered = append(lowered, &pb.LoweredNumber{Key: d.key, Was: was, Now: &now})
-				}
-			})
-			if err == nil {
-				spans = keys.Subtract(spans, []*pb.Span{{End: page.Resume}})
-			}
-			return err
-		})
-	}
-	if err != nil || len(lowered) == 0 {
-		return nil, err
-	}
-	lowered = lowered[:min(len(lowered), mostLowered)]
-	if err := e.findPeaks(ctx, restore, at, lowered); err != nil {
-		return nil, err
-	}
-	return lowered, nil
 }

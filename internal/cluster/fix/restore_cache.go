@@ -63,6 +63,9 @@ func (e *Env) readBackup(ctx context.Context, q *pb.FixQuery, files *pb.FoundBac
 		page.rows = append(page.rows, row)
 	}
 	page.bytes = int64(cap(read.Rows) + rowBytes*(1+len(page.rows)+len(page.covered)+2*(len(read.LaterKeys)+len(read.LaterSpans))))
+	for _, c := range read.LaterKeys {
+		page.bytes += int64(rowBytes * len(c.Earlier))
+	}
 	e.cachePage(page)
 	return page, nil
 }

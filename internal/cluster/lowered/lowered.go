@@ -7,7 +7,7 @@
 // Ebb does not know which records a number counts. It takes a fallen number to concern a repair in two cases:
 //
 //   - The repair takes back the transaction that lowered it, or a part of that transaction.
-//   - The repair revives a deleted key, whoever lowered the number.
+//   - The repair revives a deleted key, whoever lowered the number. The deletion of a declared counter lowers nothing: see keys.Remembers.
 package lowered
 
 import (
@@ -89,10 +89,9 @@ func (read Reader) findFiltered(ctx context.Context, q Question, found *numbers)
 	if revived, err = read.revives(ctx, q); !revived {
 		return false, err
 	}
-	return true, read.each(ctx, q, &pb.PlanQuery{To: q.from()}, func(page []*pb.LoweredNumber) error {
-		found.add(only(page, q.mayCountRecords))
-		return nil
-	})
+	fallen, err := read.Fallen(ctx, q)
+	found.add(fallen)
+	return true, err
 }
 
 // findPlain reads the repair's own keys only if a number has fallen, since nothing else needs to read them.
@@ -100,7 +99,7 @@ func (read Reader) findPlain(ctx context.Context, q Question, found *numbers) (r
 	var others numbers
 	q.After = q.To
 	err = read.each(ctx, q, &pb.PlanQuery{To: q.from()}, func(page []*pb.LoweredNumber) error {
-		others.add(only(page, q.mayCountRecords))
+		others.add(only(page, q.MayReissue))
 		inSpans, err := read.inSpans(ctx, q, only(page, func(n *pb.LoweredNumber) bool { return n.At > q.To }))
 		found.add(inSpans)
 		return err
@@ -130,9 +129,23 @@ func (read Reader) FindAt(ctx context.Context, q Question, times []int64) ([]*pb
 // from is where the search of the others' writes begins.
 func (q Question) from() int64 { return max(q.To-lookBack.Microseconds(), 1) }
 
-// mayCountRecords leaves out what an outbox does all the time: a row that was put once and deleted, and is no part of the moment to go back to.
-func (q Question) mayCountRecords(n *pb.LoweredNumber) bool {
-	return n.PutOnceAt == 0 || n.PutOnceAt <= q.To && q.To < n.At || q.Counters.Has(n.Key)
+// MayReissue leaves out a deleted counter that has kept its number. It also leaves out what an outbox does all the time: a row that was
+// put once and deleted, and is no part of the moment to go back to.
+func (q Question) MayReissue(n *pb.LoweredNumber) bool {
+	if q.Counters.Has(n.Key) {
+		return n.Now == nil || *n.Now < n.Was
+	}
+	return n.PutOnceAt == 0 || n.PutOnceAt <= q.To && q.To < n.At
+}
+
+// Fallen returns the numbers that a repair which revives keys could have issued twice, whoever lowered them.
+func (read Reader) Fallen(ctx context.Context, q Question) ([]*pb.LoweredNumber, error) {
+	var found numbers
+	err := read.each(ctx, q, &pb.PlanQuery{To: q.from()}, func(page []*pb.LoweredNumber) error {
+		found.add(only(page, q.MayReissue))
+		return nil
+	})
+	return found.all, err
 }
 
 // each passes on the watched numbers that have fallen since a query's To. Where history has gone, it goes by what is left.

@@ -151,7 +151,7 @@ func (c *coordinator) checkLeft(ctx context.Context) error {
 func (c *coordinator) checkBackedUpNumbers(ctx context.Context) error {
 	ctx, cancel := c.rt.WithTimeout(ctx, 3*fix.WorkTimeout)
 	defer cancel()
-	found, err := c.fixes.Lowered(ctx, c.job.Fix, c.numbers.Watched)
+	found, err := c.fixes.Lowered(ctx, c.job.Fix, c.numbers)
 	if len(found) > 0 {
 		return fix.ErrLowered
 	} else if err == nil {

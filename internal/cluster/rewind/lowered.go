@@ -23,7 +23,7 @@ func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind, spans []*
 	job := &pb.Job{To: req.To, Rule: req.Rule, Leave: req.Leave, IgnoreAlwaysLeave: req.IgnoreAlwaysLeave, Fix: req.Fix}
 	q, read := lowered.Of(job, spans, p.settingsForPreview(ctx)), p.numbersReader()
 	if q.At = req.At; req.Fix.GetRestore() != nil {
-		found, err := p.fixes.Lowered(ctx, req.Fix, q.Watched)
+		found, err := p.fixes.Lowered(ctx, req.Fix, q)
 		if len(found) > 0 {
 			return &pb.PreviewResult{LoweredNumbers: found, Refusal: fix.ErrLowered}, nil
 		}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// drawers draw numbers from declared counters, while others try to set those back with writes and rewinds.
+// drawers draw numbers from declared counters, while others delete those by force, and try to set them back with writes and rewinds.
 // They work among the tenants' keys, which the usual model lacks.
 type drawers struct {
 	*tenancy
@@ -51,6 +52,12 @@ func (d drawers) traffic(until time.Duration) *sched.Group {
 			_, _ = a.client.Txn(context.Background(), client.Txn{Tag: "wrong", Then: []client.Write{client.Put([]byte("t/0/reset"), nil), reset}})
 		}
 	})
+	every(300*time.Millisecond, func(a *actor) {
+		key := []byte(pick(w, d.counters...))
+		a.sending = nil
+		drop := pick(w, client.Delete(key), client.DeleteSpan(client.Prefix(key)))
+		_, _ = a.client.Txn(context.Background(), client.Txn{Tag: "cleaner", Then: []client.Write{client.Put([]byte("t/0/closed"), nil), drop}, Force: true})
+	})
 	every(400*time.Millisecond, func(a *actor) {
 		plan := d.anyPlan()
 		plan.IgnoreAlwaysLeave = plan.Undo == 0 && w.OneIn(3)
@@ -65,7 +72,7 @@ func (d drawers) draw(a *actor, counter string) error {
 	take := client.Add(key, 1)
 	if a.sending = nil; d.world.OneIn(3) {
 		held, err := a.client.Get(ctx, key)
-		if err != nil {
+		if err != nil && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
 		_, _ = fmt.Sscan(string(held.Value), &n)

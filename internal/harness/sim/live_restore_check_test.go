@@ -88,13 +88,29 @@ func (r *restorers) checkAll() {
 	}
 }
 
+// valueAt goes by the history that has been read, since the cluster may no longer have it.
+func (r *restorers) valueAt(key string, at client.Timestamp) string {
+	value := r.seen[0].rows[key]
+	for _, v := range r.history[key] {
+		if v.At <= at {
+			value = string(v.Value)
+		}
+	}
+	return value
+}
+
 func (r *restorers) checkCommitted(job client.Rewind, asked *liveRestore, written []string) {
 	before, after, until := r.mustScan(job.At-1), r.mustScan(job.At), asked.plan.Restore.Until
 	spans, erased := keySet(asked.plan.Spans), keySet(r.asked)
 	var changed, kept []string
 	for _, key := range r.keys {
 		was, is, backedUp := before.rows[key], after.rows[key], asked.of.rows[key]
-		held := until != 0 && slices.ContainsFunc(r.history[key], func(v client.Version) bool { return v.At > until && v.At < job.At })
+		later := slices.DeleteFunc(slices.Clone(r.history[key]), func(v client.Version) bool { return until == 0 || v.At <= until || v.At >= job.At })
+		held := len(later) > 0
+		// A rewind has put back what the damage left. Whether any later write still stands beneath that, a feed does not say.
+		if held && strings.HasPrefix(later[len(later)-1].Tag, "rewind:") && was == r.valueAt(key, until) {
+			held = is == was
+		}
 		switch {
 		case keys.Has(erased, []byte(key)) || !keys.Has(spans, []byte(key)): // which another may write at the same timestamp
 			continue

@@ -156,13 +156,14 @@ func writtenBy(members []*pb.Txn) []*pb.Span {
 }
 
 // readPart adds what a member's part depends on to the result, or returns why the member must be left out.
+// A lock has its writes as they were asked for, which will not do for those that delete a counter or bring one back.
 func (p *Participant) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
 	if err := p.replica.CheckWrite(t, t.Then, t.Otherwise); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
 	for key, needsValue := range keys.ReadBy(t, p.replica.Counters(t)) {
 		seen := p.see(key)
-		if seen == nil || needsValue && len(seen.value) > maxLockedValue {
+		if seen == nil || needsValue && len(seen.value) > maxLockedValue || t.Force || keys.Remembers(seen.exists, seen.value) {
 			return &pb.LeftOut{}
 		}
 		if !seen.told {

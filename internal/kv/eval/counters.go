@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"slices"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -8,27 +10,34 @@ import (
 // Only a leader judges writes to counters, as it evaluates them, and it goes by the settings that its node last heard.
 // Nothing of that is logged, so replicas need not agree on when a declaration begins.
 
-// CountersFor returns the keys that a transaction may only raise.
-func CountersFor(t *pb.Txn, rg *pb.Range, policy *pb.Policy) keys.Counters {
-	if t.GetForce() || rg.Id == pb.MetaRange {
-		return keys.Counters{}
+// CountersFor returns the counters as they bind a transaction.
+func CountersFor(t *pb.Txn, rg *pb.Range, policy *pb.Policy) (c keys.Counters) {
+	if rg.Id != pb.MetaRange {
+		c = keys.CountersOf(policy.GetSettings())
 	}
-	return keys.CountersOf(policy.GetSettings())
+	c.Forced = t.GetForce()
+	return c
 }
 
-// checkCounters refuses a branch that names a counter and does not raise it. expand sees to the spans that it deletes.
-func (e *Evaluator) checkCounters(writes []*pb.Write) error {
-	for _, w := range writes {
+// judgeCounters returns a branch with its writes to counters as keys.Counters.Write has them, or refuses it.
+func (e *Evaluator) judgeCounters(writes []*pb.Write) ([]*pb.Write, error) {
+	judged := writes
+	for i, w := range writes {
 		if keys.DeletesSpan(w) || !e.Counters.Has(w.Key) {
 			continue
 		}
 		held, err := e.Newest(w.Key)
 		if err == nil {
-			err = keys.CheckCounterWrite(w, held)
+			w, err = e.Counters.Write(w, held)
 		}
 		if err != nil {
-			return err
+			return nil, err
+		} else if w != writes[i] && &judged[0] == &writes[0] {
+			judged = slices.Clone(writes)
+		}
+		if w != writes[i] {
+			judged[i] = w
 		}
 	}
-	return nil
+	return judged, nil
 }

@@ -151,7 +151,8 @@ func (e *Evaluator) number(key []byte) (int64, error) {
 
 // effect keeps an error that is the branch's own, since it matters only if the branch is taken.
 func (e *Evaluator) effect(writes []*pb.Write) (Effect, error) {
-	f, err := Effect{Writes: writes}, e.checkCounters(writes)
+	writes, err := e.judgeCounters(writes)
+	f := Effect{Writes: writes}
 	if err == nil && slices.ContainsFunc(writes, needsData) {
 		if f.Writes, err = e.sum(writes); err == nil && slices.ContainsFunc(writes, keys.DeletesSpan) {
 			f, err = e.expand(f.Writes)
@@ -192,31 +193,36 @@ func (e *Evaluator) sum(writes []*pb.Write) ([]*pb.Write, error) {
 func (e *Evaluator) expand(writes []*pb.Write) (f Effect, _ error) {
 	doomed, expanded := keys.DeletedBySpans(writes), slices.DeleteFunc(slices.Clone(writes), keys.DeletesSpan)
 	named, found, size := len(expanded), 0, 0
+	var counter []*pb.Write
 	for _, span := range doomed {
-		var counter error
 		err := e.Reader.EachLive(span, maxSpanKeys, func(key []byte) {
 			if counter == nil && e.Counters.Has(key) {
-				counter = keys.ErrCounterDeleted(key)
+				counter = []*pb.Write{{Kind: pb.Write_DELETE, Key: bytes.Clone(key)}}
 			}
 			if found, size = found+1, size+len(key); size <= e.Listable {
 				expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE, Key: bytes.Clone(key)})
 			}
 		})
-		if err = cmp.Or(counter, err); err != nil {
+		if err != nil {
 			return f, err
 		}
 		if named+found > maxSpanKeys+len(writes) {
 			return f, pb.Errorf(pb.Code_LIMIT, "a transaction may delete at most %d keys in one range", maxSpanKeys)
 		}
 	}
-	if size > e.Listable {
+	if size > e.Listable && counter != nil { // only a listed deletion can keep its number
+		_, err := e.judgeCounters(counter)
+		return f, cmp.Or[error](err, pb.Errorf(pb.Code_LIMIT, "the counter %.200q is among too many keys to delete at once: delete the counters by their keys first", counter[0].Key))
+	} else if size > e.Listable {
 		expanded, f.Unlisted, f.UnlistedBytes = slices.Clone(expanded[:named]), uint64(found), uint64(size)
 	}
+	listed, err := e.judgeCounters(expanded[named:])
+	copy(expanded[named:], listed)
 	for _, span := range doomed {
 		expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End})
 	}
 	f.Writes = expanded
-	return f, nil
+	return f, err
 }
 
 // IsBlind reports whether a transaction's effect depends on nothing that it could read.

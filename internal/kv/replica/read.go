@@ -227,7 +227,7 @@ func (r *Replica) cached(key []byte, room *pb.Version) *pb.Version {
 		return nil
 	}
 	v := r.env.Cache.GetInto(room, r.lead.cacheEpoch, key)
-	if v != nil && !v.Exists && v.At <= r.thresholds().OfKey(key) {
+	if v != nil && !v.Exists && len(v.Value) == 0 && v.At <= r.thresholds().OfKey(key) {
 		return &pb.Version{}
 	}
 	return v

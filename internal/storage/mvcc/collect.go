@@ -163,7 +163,7 @@ func (k *collector) collectKey(c *Cursor, from place) int64 {
 	if from.cover == 0 || c.find(from.cover) != from.cover || !c.decode() {
 		return 0
 	}
-	cover, exists := garbage{from.cover, valueSize(c.it)}, c.decoded.Exists
+	cover, exists := garbage{from.cover, valueSize(c.it)}, !c.decoded.Collectable()
 	exists = exists || from.keep
 	k.run = k.run[:0]
 	for at := c.find(from.below - 1); at != 0; at = c.find(at - 1) {

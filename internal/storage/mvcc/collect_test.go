@@ -220,3 +220,18 @@ func TestDeletionAboveAStagedVersionIsCollectedLast(t *testing.T) {
 		t.Errorf("%d versions are left", f.stored())
 	}
 }
+
+func TestCollectionKeepsADeletedCountersNumber(t *testing.T) {
+	f := newFixture(t)
+	f.put("n", 10, "7", "")
+	f.commit(func(b *Batch) { b.Write(User, []byte("n"), 20, Stored{Value: []byte("7")}) })
+	f.view.Threshold = 50
+	if f.collect(0, 50, 100, func() {}); f.stored() != 1 {
+		t.Errorf("%d versions are left", f.stored())
+	}
+	f.read(func(r *Reader) {
+		if v, err := r.Get([]byte("n"), 50); err != nil || v.Exists || string(v.Value) != "7" {
+			t.Errorf("the counter reads as %v, %v", v, err)
+		}
+	})
+}

@@ -214,7 +214,7 @@ func (h *History) source(v Version) *Stored {
 func (h *History) Copy(v Version) *pb.Version { return h.copyLoaded(v, h.Load(v)) }
 
 func (h *History) copyLoaded(v Version, s *Stored) *pb.Version {
-	if !s.Exists && v.At <= h.threshold() {
+	if s.Collectable() && v.At <= h.threshold() {
 		return &pb.Version{}
 	}
 	copied := s.Version(v.At)

@@ -80,3 +80,11 @@ func (v *Stored) linkCount() (n int) {
 	}
 	return max(n, 1)
 }
+
+// ManyLinks reports whether a Stored.Links has more than one.
+func ManyLinks(links []byte) bool {
+	if len(links) > 0 {
+		_, links = CutLink(links)
+	}
+	return len(links) > 0
+}

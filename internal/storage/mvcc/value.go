@@ -10,7 +10,7 @@ import (
 
 // Stored is what a write leaves under a key and a timestamp.
 type Stored struct {
-	// Exists is false for a deletion.
+	// Exists is false for a deletion. That has a Value only if it is a counter's: see keys.Remembers.
 	Exists bool
 	Value  []byte
 	// Added says that the write added Amount to the key's number. Value is the result.
@@ -68,6 +68,9 @@ const (
 
 // errMalformed is for a version that has passed its block's checksum, and so is as some build wrote it.
 var errMalformed = fmt.Errorf("storage holds a version with an unknown flag or layout: %w", pb.ErrUnknown)
+
+// Collectable reports whether a version says nothing once the history beneath it has gone.
+func (v *Stored) Collectable() bool { return !v.Exists && len(v.Value) == 0 }
 
 // Size returns the bytes that a version counts for in Edits and in SplitKey.
 func Size(key []byte, v Stored) uint64 { return uint64(len(key) + keyOverhead + v.size()) }

@@ -34,6 +34,9 @@ func (p *page) fixChanges(q *pb.FixQuery) error {
 		if q.Changes.Values {
 			if change.Last = writingOf(c.Newest(), newest); newest.Exists || change.Last.At > q.To {
 				change.Exists, change.Value = newest.Exists, bytes.Clone(newest.Value)
+				if !q.Changes.All && newest.RewoundTo != 0 && change.Last.At > q.To {
+					readRewound(c, change, q.To)
+				}
 				p.addChange(change)
 			}
 			return true
@@ -46,6 +49,9 @@ func (p *page) fixChanges(q *pb.FixQuery) error {
 		return true
 	})
 	for _, d := range deletes.Found {
+		if q.Changes.Values && (d.Writes[0].At <= q.To || !d.Writes[0].On) {
+			continue
+		}
 		by := &pb.Writing{At: max(d.Writes[0].At, d.LastSwitch()), Tag: d.Writes[0].By.Tag, User: d.Writes[0].By.User}
 		for _, span := range keys.Common(d.Spans(&pb.Span{End: p.result.Resume}), p.request.Spans) {
 			p.addChange(&pb.KeyChange{Key: span.Start, End: span.End, Span: true, Last: by, Replaced: by})
@@ -81,6 +87,32 @@ func (p *page) readChange(q *pb.FixQuery, c *mvcc.Cursor, change *pb.KeyChange) 
 			return
 		}
 	}
+}
+
+// readRewound lists the changes after a timestamp of a key that ends in a rewind's version, with what each rewind switched.
+func readRewound(c *mvcc.Cursor, change *pb.KeyChange, after int64) {
+	var all []*pb.Writing
+	for v := c.Newest(); v.At > after && len(all) <= pb.MostEarlier; v = c.Before(v) {
+		s := c.LoadSettled(v)
+		w := &pb.Writing{At: v.At, Tag: s.Tag, User: s.User, RewoundTo: s.RewoundTo, Switched: bytes.Clone(s.Switched), Shared: mvcc.ManyLinks(s.Links)}
+		if len(w.Switched) > 0 && undoesPlainRewind(c, v, w.RewoundTo) { // that does not list what it switched, so the lists would not cancel
+			w.RewoundTo, w.Switched = c.Before(v).At-1, nil
+		}
+		all = append(all, w)
+	}
+	change.Last, change.Earlier = all[0], all[1:]
+}
+
+// undoesPlainRewind reports whether a rewind's version directly follows a plain rewind's, goes back to before that, and has the value from before it.
+func undoesPlainRewind(c *mvcc.Cursor, v mvcc.Version, to int64) bool {
+	plain := c.Before(v)
+	if s := c.LoadSettled(plain); plain.At <= to || s.RewoundTo == 0 || len(s.Switched) > 0 {
+		return false
+	}
+	is := *c.Load(v)
+	is.Value = bytes.Clone(is.Value)
+	was := c.Load(c.Before(plain))
+	return is.Exists == was.Exists && bytes.Equal(is.Value, was.Value)
 }
 
 func writingOf(v mvcc.Version, s *mvcc.Stored) *pb.Writing {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -38,7 +39,12 @@ func (p *page) loweredNumbers(q *pb.PlanQuery) error {
 			find = loweredByUndo
 		}
 		for _, s := range find(c.Abridged(q.To, p.request.At, need), q) {
-			s.Key = bytes.Clone(c.Key())
+			if s.Key = bytes.Clone(c.Key()); q.Rule.GetUndoes() == 0 {
+				if newest := c.Load(c.Newest()); keys.Remembers(newest.Exists, newest.Value) {
+					drawn, _ := keys.Drawn(newest.Exists, newest.Value)
+					s.Was, s.Now = max(s.Was, drawn), &drawn
+				}
+			}
 			p.result.LoweredNumbers, p.size = append(p.result.LoweredNumbers, s), p.size+itemBytes+len(s.Key)
 		}
 		return true

@@ -85,7 +85,7 @@ func (l versionsPage) listKey(c *mvcc.Cursor) {
 		}
 		if v.At <= floor {
 			// Replicas differ in whether they have collected a deletion here, and it says nothing.
-			if (q.Unchanged || floor < q.From) && c.Load(v).Exists {
+			if (q.Unchanged || floor < q.From) && !c.Load(v).Collectable() {
 				base := l.add(c.Load(v).Wire(key, v.At))
 				base.Base, base.Switched = true, nil // nothing replays it, and the writes that it names may be gone
 			}

@@ -1,0 +1,184 @@
+package fix
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/lowered"
+)
+
+// A restore revives keys, so it is refused as a rewind to its moment would be, for any left number that is below what it has been since.
+// The backups stand in for the history that has gone.
+
+const (
+	// mostLowered is how many numbers Lowered returns.
+	mostLowered = 1000
+	// mostSearched is the bytes of later backups that are searched for numbers which show no sign of having fallen.
+	mostSearched = 32 << 20
+)
+
+// ErrLowered refuses a restore for which Lowered finds any.
+var ErrLowered = pb.Errorf(pb.Code_REFUSED, "it leaves numbers that have fallen since the backup, and would then be issued twice: "+
+	"add --raise-counters; or, if they are no counters, add --ignore-always-leave and name with --leave all that should stay")
+
+// peak is the most that a key is known to have held.
+type peak struct {
+	most int64
+	// belowBackup says that the key is now lower than in the restore's backup, or gone.
+	belowBackup bool
+	// putOnceAt is when it was put, if that is the only number that it is known to have been given.
+	putOnceAt int64
+}
+
+type peaks map[string]peak
+
+func (p peaks) saw(key []byte, number, putAt int64) {
+	known, found := p[string(key)]
+	if !found {
+		known = peak{most: number, putOnceAt: putAt}
+	} else if putAt != known.putOnceAt {
+		known.putOnceAt = 0
+	}
+	known.most = max(known.most, number)
+	p[string(key)] = known
+}
+
+func (p peaks) sawBackedUp(v *pb.KeyVersion) {
+	if n, ok := keys.Drawn(v.Exists, v.Value); ok && v.Added {
+		p.saw(v.Key, n, 0)
+	} else if ok && len(v.Value) > 0 {
+		p.saw(v.Key, n, v.At)
+	}
+}
+
+// Lowered returns the first of a question's numbers that a restore would leave too low, each with the most that it has been since its moment.
+func (e *Env) Lowered(ctx context.Context, f *pb.Fix, q lowered.Question) (_ []*pb.LoweredNumber, err error) {
+	if len(q.Watched) == 0 {
+		return nil, nil
+	}
+	if q.At, err = e.Router.Instant(ctx, q.Watched, false); err != nil {
+		return nil, err
+	}
+	q.To = f.GetRestore().At
+	p, unsure, err := e.belowBackup(ctx, f, q)
+	if err != nil {
+		return nil, err
+	}
+	if err = e.findPeaks(ctx, f.GetRestore().Url, q, p); isGap(err) && unsure != nil {
+		return nil, pb.Errorf(pb.Code_REFUSED, "it leaves numbers that have fallen since the backup, such as %.80q from at least %d to %d. "+
+			"The backups and the cluster's history do not cover all the time since, so Ebb cannot know how high they were, and does not raise them: "+
+			"use `ebb add` to raise each past the last number that was issued; "+
+			"or, if they are no counters, add --ignore-always-leave and name with --leave all that should stay", unsure.Key, unsure.Was, unsure.GetNow())
+	}
+	for from := q.To; isGap(err); { // it goes by the history that is left
+		if from = max(from, pb.AsError(err).Earliest); pb.Is(err, pb.Code_TOO_OLD) {
+			from += time.Second.Microseconds() // the window moves on
+		}
+		err = e.peaksInHistory(ctx, q, from, p)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return e.belowPeaks(ctx, q, p)
+}
+
+func isGap(err error) bool {
+	return pb.Is(err, pb.Code_TOO_OLD) || pb.Is(asFinal(err), pb.Code_NOT_FOUND)
+}
+
+// belowBackup finds the first numbers that are lower than in the restore's backup. unsure is one, if any, that only history can say how far to raise.
+func (e *Env) belowBackup(ctx context.Context, f *pb.Fix, q lowered.Question) (p peaks, unsure *pb.LoweredNumber, err error) {
+	restore := &pb.FixRestore{Url: f.GetRestore().Url, At: q.To}
+	spec := Spec{Spans: q.Watched, To: q.At, Fix: &pb.Fix{At: f.At, Source: &pb.Fix_Restore{Restore: restore}}}
+	p, spans, from := peaks{}, q.Watched, e.newSource(spec)
+	for err = from.next(ctx, nil); err == nil && len(spans) > 0 && len(p) < mostLowered; {
+		err = from.read(ctx, spans, func(files *pb.FoundBackup) error {
+			page, err := e.compare(ctx, spec.query(), files, spans, q.At, func(d difference) {
+				was, counted := keys.Number(true, d.value())
+				if now, isNumber := keys.Number(d.now.GetExists(), d.now.GetValue()); counted && isNumber && now < was {
+					p[string(d.key)] = peak{most: was, belowBackup: true}
+				}
+			})
+			if err == nil {
+				spans = keys.Subtract(spans, []*pb.Span{{End: page.Resume}})
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	below, err := e.belowPeaks(ctx, q, p)
+	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 {
+		unsure = below[i]
+	}
+	return p, unsure, err
+}
+
+// findPeaks notes what the numbers have been since the restore's moment. If the error isGap, it has noted only some.
+func (e *Env) findPeaks(ctx context.Context, url string, q lowered.Question, p peaks) error {
+	err := e.peaksInHistory(ctx, q, q.To, p)
+	if !pb.Is(err, pb.Code_TOO_OLD) {
+		return err
+	}
+	upTo, err := e.Backups().NumbersSince(ctx, url, q.Watched, q.To, mostSearched, p.sawBackedUp)
+	if pb.Is(err, pb.Code_LIMIT) {
+		upTo, err = e.Backups().NumbersSince(ctx, url, keys.Points(p.sortedKeys()), q.To, 0, p.sawBackedUp)
+	}
+	if err != nil {
+		return err
+	}
+	return e.peaksInHistory(ctx, q, upTo, p)
+}
+
+func (e *Env) peaksInHistory(ctx context.Context, q lowered.Question, after int64, p peaks) error {
+	for spans := q.Watched; len(spans) > 0 && after < q.At; {
+		page, err := e.page(ctx, &pb.Page{Spans: spans, At: q.At, Query: &pb.Page_Plan{Plan: &pb.PlanQuery{To: after, LoweredNumbers: true}}})
+		if err != nil {
+			return err
+		}
+		for _, n := range page.LoweredNumbers {
+			if _, known := p[string(n.Key)]; known || q.MayReissue(n) {
+				p.saw(n.Key, n.Was, n.PutOnceAt)
+			}
+		}
+		if !page.More {
+			break
+		}
+		spans = keys.Clip(spans, &pb.Span{Start: page.Resume})
+	}
+	return nil
+}
+
+func (p peaks) sortedKeys() (sorted [][]byte) {
+	for _, key := range slices.Sorted(maps.Keys(p)) {
+		sorted = append(sorted, []byte(key))
+	}
+	return sorted
+}
+
+// belowPeaks returns the first numbers that are now below their peaks, and the deleted counters that the backup has.
+func (e *Env) belowPeaks(ctx context.Context, q lowered.Question, p peaks) (found []*pb.LoweredNumber, _ error) {
+	sentRow := func(key []byte) bool { return p[string(key)].putOnceAt > q.To && !q.Counters.Has(key) }
+	for some := range slices.Chunk(slices.DeleteFunc(p.sortedKeys(), sentRow), mostLowered) {
+		held, err := e.Router.Get(ctx, some, q.At)
+		if err != nil {
+			return nil, err
+		}
+		for i, v := range held.Versions {
+			known := p[string(some[i])]
+			now, isNumber := keys.Drawn(v.Exists, v.Value)
+			if isNumber && (now < known.most || known.belowBackup) {
+				found = append(found, &pb.LoweredNumber{Key: some[i], Was: max(known.most, now), Now: &now})
+			}
+		}
+		if len(found) >= mostLowered {
+			return found[:mostLowered], nil
+		}
+	}
+	return found, nil
+}
