@@ -15,6 +15,21 @@ func init() {
 		{name: "rounds: none after a wait for the lease", scenario: nothingLogged + "AfterAWaitForTheLease", edits: []edit{
 			{"kv/replica.passOn", "d.r.awaitClocks(q)", "false"},
 		}},
+		{name: "rounds: a commit does not wait for the round beside its prepare", scenario: "TestLockMayPrecedeItsRoundAndACommitMayNot", edits: []edit{
+			{"kv/txn.afterRound", "round == 0", "true"},
+		}},
+		{name: "rounds: the coordinator is not told of the round", scenario: "TestLockMayPrecedeItsRoundAndACommitMayNot", edits: []edit{
+			{"kv/order.EarlyRound", "w.ordering.early", "0"},
+		}},
+		{name: "rounds: a group waits for its first member's round", unit: "TestScripts", edits: []edit{
+			{"kv/txn.startGroup", "max(g.round, m.round)", "members[0].round"},
+		}},
+		{name: "rounds: a member leaves its node before its round", unit: "TestScripts", edits: []edit{
+			{"kv/txn.afterOwnRound", "m.round", "0"},
+		}},
+		{name: "rounds: one of a small epoch is enough for a commit", unit: "TestScripts", edits: []edit{
+			{"kv/txn.checkNotSmall", "c.cfg.Rounds.Small()", "false"},
+		}},
 		{name: "rounds: acknowledging at once", scenario: nothingAcknowledged, edits: []edit{
 			{"cluster/node.inOrder", "m.rounds.Covered(at)", "true"},
 		}},

@@ -147,7 +147,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Nodes: m.router.Directory().NodeCount, MayLackErasures: func() bool { return m.store.MayLackErasures() }, Backups: func() fix.Backups { return m.backups },
 	})
 	m.coordinator = txn.New(txn.Config{
-		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Covered: m.rounds.NoteCovered,
+		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Rounds: m.rounds,
 		Local: func(req *pb.Request, done func(*pb.Response)) { m.store.Submit(req, done) }, Simulated: cfg.Simulated,
 	})
 	var err error

@@ -76,7 +76,7 @@ type result struct {
 	epoch   *pb.Epoch
 }
 
-// waiter waits for cover of a timestamp or, if that is 0, for a round.
+// waiter waits for cover of a timestamp or, if that is 0, for a round, which is a new one unless it names one.
 type waiter struct {
 	cover int64
 	round uint64
@@ -100,10 +100,10 @@ func (a *asker) raiseCovered(at int64) {
 
 func (a *asker) add(w waiter) {
 	before := a.due()
-	if w.cover == 0 {
-		w.round = a.want()
-	} else {
+	if w.cover != 0 {
 		a.wantCover(w.cover)
+	} else if w.round == 0 {
+		w.round = a.want()
 	}
 	if !a.end(w) {
 		a.waiters = append(a.waiters, w)

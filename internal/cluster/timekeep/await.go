@@ -25,6 +25,12 @@ func (r *Rounds) Round(ctx context.Context) (heard int64, epoch *pb.Epoch, err e
 	return last.highest, last.epoch, err
 }
 
+// AwaitRound returns once Heard has reached a number that Want has returned.
+func (r *Rounds) AwaitRound(ctx context.Context, round uint64) error {
+	_, err := r.await(ctx, waiter{round: round})
+	return err
+}
+
 // AwaitCover implements [Order].
 func (r *Rounds) AwaitCover(ctx context.Context, at int64) error {
 	if r.Covered(at) {

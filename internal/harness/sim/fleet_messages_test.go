@@ -44,8 +44,10 @@ func (g *gatherer) Handle(req *pb.Request, done func(*pb.Response)) {
 // onTheBeat gives every node a beat from now on.
 func (c *cluster) onTheBeat() {
 	for _, m := range c.machines {
-		m.life.loop.stretches = ^uint64(0)
-		m.life.endpoint.Listen(&gatherer{Server: m.life.node, life: m.life})
+		if m.life != nil {
+			m.life.loop.stretches = ^uint64(0)
+			m.life.endpoint.Listen(&gatherer{Server: m.life.node, life: m.life})
+		}
 	}
 }
 

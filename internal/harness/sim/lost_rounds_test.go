@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -113,6 +114,39 @@ func TestNothingIsLoggedBeforeARoundAfterAWaitForTheLease(t *testing.T) {
 		c.during(c.onAll(c.machines, c.pause), time.Second)
 		c.driver.After(20*time.Millisecond, c.onAll(c.machines, c.isolate))
 		c.requireNothingLogged(commit)
+	})
+}
+
+// A busy node prepares beside the round. If that is lost, the lock must soon go, and the next try must take none.
+func TestLockMayPrecedeItsRoundAndACommitMayNot(t *testing.T) {
+	play(t, withKeepers(), func(c *cluster) {
+		a, b := c.writers()
+		for range 5 {
+			c.require("a transaction", &a.put("", "a", "k").Call, check.OK)
+		}
+		c.mustPut(a, "a") // which leaves no gap in the anchor's rounds
+		defer c.loseRoundsFrom(func(any) bool { return true })()
+		locks, written := map[uint64]bool{}, false
+		c.ambush = func(_, _ string, message any) {
+			p, _ := message.(*pb.Packet)
+			for _, m := range p.GetMessages() {
+				for _, e := range m.Entries {
+					for _, command := range commandsOf(e) {
+						if written = written || command.Tag == "late"; command.Lock != nil {
+							locks[command.Lock.Id.Low] = true
+						}
+					}
+				}
+			}
+		}
+		stop := sched.NewGroup(c.driver)
+		stop.Go(func() { c.requireNoKeepers("a transaction", &a.put("late", "a", "k").Call) })
+		c.driver.Sleep(300 * time.Millisecond)
+		read := b.get(0, "k")
+		c.require("a read of its key", &read.Call, check.OK)
+		if stop.Wait(); len(locks) != 1 || written || read.Returned-read.Invoked > 50*time.Millisecond {
+			c.fail("scenario", "%d locks were logged, and a write: %v; the read took %v", len(locks), written, read.Returned-read.Invoked)
+		}
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 //   - A round of the timekeepers that left after the transaction arrived. See package timekeep.
 //   - In a cluster of up to three nodes, an echo. Any two ranges' quorums then share a node, and the echo brings their clocks.
 //
-// The other ranges of a transaction get the anchor's clock with its requests.
+// The other ranges of a transaction get the anchor's clock with its requests. Its locks need not wait: see AskEarly.
 
 const (
 	// maxUnordered bounds the writes that wait for a round.
@@ -42,6 +42,8 @@ type ordering struct {
 	echoed, ordered bool
 	// round is the one that it waits for or has heard, or 0.
 	round uint64
+	// early is the one that AskEarly has asked for, or 0.
+	early uint64
 }
 
 // unordered is the writes that wait for a round, in the order of their rounds.
@@ -76,6 +78,22 @@ func (r *Range) BeforeStamp(w *Wait, write Write, deadline time.Duration) (waits
 	r.stripe.awaitRound(w)
 	return true
 }
+
+// AskEarly asks for a round that the caller need not wait for yet, since it is likely to end soon. It reports whether it has.
+// Whoever stamps the write must first hear EarlyRound, in an epoch that is not small.
+func (r *Range) AskEarly(w *Wait) bool {
+	o, oracle := &w.ordering, r.stripe.node.Oracle
+	if o.early == 0 && o.write == nil && r.term != 0 && r.usesOracle() {
+		if _, steady := oracle.Gaps(); steady {
+			o.early, _ = oracle.Want() // BeforeStamp deals with a failure
+			r.stripe.Hurry()
+		}
+	}
+	return o.early != 0
+}
+
+// EarlyRound returns the round that AskEarly has asked for, or 0.
+func (w *Wait) EarlyRound() uint64 { return w.ordering.early }
 
 // BeforeWrite reports whether a request that would change some key must wait for a round, as BeforeStamp does. Every range of a
 // transaction asks, since a read can show its part before any of it is acknowledged. See rounds.go for who relies on this.

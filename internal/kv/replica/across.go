@@ -11,8 +11,8 @@ import (
 // Coordinator is how a leader reaches other ranges. No method blocks, and each may call back from any task.
 type Coordinator interface {
 	// Run runs a transaction that reaches beyond home, its anchor's range, or needs a lock there, until a deadline in monotonic time.
-	// No earlier try can still commit, and earlier is the result of the one that has, if any.
-	Run(t *pb.Txn, home *pb.Span, earlier *pb.TxnResult, deadline time.Duration, answer func(*pb.Response))
+	// No earlier try can still commit, and earlier is the result of the one that has, if any. round is from order.Wait.EarlyRound.
+	Run(t *pb.Txn, home *pb.Span, earlier *pb.TxnResult, round uint64, deadline time.Duration, answer func(*pb.Response))
 	// Forward has the leader of its receipt key run a transaction that has a caller's idempotency key.
 	Forward(t *pb.Txn, deadline time.Duration, answer func(*pb.Response))
 	// CheckNoTrace puts check to every range that a transaction may write. A recovery may have lost its receipt.
@@ -40,10 +40,10 @@ func (d *dedup) passOn(q *Request, t *pb.Txn, safe int64) (answered bool) {
 	q.DropKeys() // the request is kept until its answer
 	if t.Attempt == 0 && t.Idempotency == nil {
 		// The usual case needs none of the closures below.
-		coordinator.Run(t, home, nil, q.Deadline, answer)
+		coordinator.Run(t, home, nil, q.EarlyRound(), q.Deadline, answer)
 		return true
 	}
-	run := func(answer func(*pb.Response)) { coordinator.Run(t, home, earlier, q.Deadline, answer) }
+	run := func(answer func(*pb.Response)) { coordinator.Run(t, home, earlier, q.EarlyRound(), q.Deadline, answer) }
 	forwards := earlier == nil && d.r.forwards(t)
 	if forwards {
 		run = func(answer func(*pb.Response)) { coordinator.Forward(t, q.Deadline, answer) }

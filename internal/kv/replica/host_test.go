@@ -208,7 +208,7 @@ func (h *testHost) Remove(r *Replica, by *pb.Range) {
 }
 
 // Run answers with what it was told. Push and Finish never end: the script plays the other ranges.
-func (h *testHost) Run(_ *pb.Txn, _ *pb.Span, earlier *pb.TxnResult, _ time.Duration, answer func(*pb.Response)) {
+func (h *testHost) Run(_ *pb.Txn, _ *pb.Span, earlier *pb.TxnResult, _ uint64, _ time.Duration, answer func(*pb.Response)) {
 	answer(pb.Failure(pb.Errorf(pb.Code_CONFLICT, "is with the coordinator, after the try (%s)", kvtest.Format(earlier))))
 }
 

@@ -14,6 +14,10 @@ func (r *Replica) awaitClocks(q *Request) bool {
 	if q.Ordered() || q.Meta || len(t.GetThen())+len(t.GetOtherwise()) == 0 || r.stopped || !keys.Contains(r.desc.Span, keys.Anchor(t)) || r.forwards(t) {
 		return false
 	}
+	// Its coordinator can wait in the range's place, unless it has turns to give up, or a date that the clock has yet to reach.
+	if q.Crosses(r.desc.Span) && t.Claim == 0 && keys.DateOfKey(t.Idempotency.GetKey()) <= r.env.Clock.Now() && r.order.AskEarly(&q.Wait) {
+		return false
+	}
 	return r.order.BeforeStamp(&q.Wait, (*unstamped)(q), q.Deadline)
 }
 

@@ -43,8 +43,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Local serves a request on this node's own replica, once. It must not block.
 	Local func(*pb.Request, func(*pb.Response))
-	// Covered, if set, is told of each commit that its home has held back until it was covered. The node need not do so again.
-	Covered func(at int64)
+	// Rounds, if set, is also told of each commit that its home has held back until it was covered. The node need not do so again.
+	Rounds Rounds
 	// DecideFence returns how to resolve an overdue fence, without spans. It aborts the attempt if that has no outcome.
 	DecideFence func(context.Context, *pb.Lock) (*pb.Resolve, error)
 	// Simulated has some narrow reads go as wide ones do.
@@ -111,17 +111,18 @@ func (c *Coordinator) spawn(task func()) (started bool) {
 var errStopping = pb.Errorf(pb.Code_NOT_LEADER, "the node is stopping")
 
 // Run runs a transaction whose anchor is in anchorRange, which this node leads, until a deadline in monotonic
-// time. No earlier try can still commit, and earlier is the result of the one that has, if any. Run never blocks.
-func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult, deadline time.Duration, done func(*pb.Response)) {
+// time. No earlier try can still commit, and earlier is the result of the one that has, if any.
+// If round is not 0, it must be heard before the commit. Run never blocks.
+func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult, round uint64, deadline time.Duration, done func(*pb.Response)) {
 	m, ok := c.admit(t, deadline, done)
-	switch m.anchorRange = anchorRange; {
+	switch m.anchorRange, m.round = anchorRange, round; {
 	case !ok:
 	case earlier != nil:
 		c.aside([]*member{m}, func() { m.answer(respond(earlier, c.complete(t, earlier, deadline))) })
 	case isSmall(t, m.size):
 		c.enqueue(m)
 	default:
-		c.aside([]*member{m}, func() { c.runAlone(m) })
+		c.leaveAlone(m)
 	}
 }
 
@@ -162,8 +163,8 @@ func respond(result *pb.TxnResult, err error) *pb.Response {
 
 // answerCovered gives a member the result that a group's home has sent.
 func (c *Coordinator) answerCovered(m *member, result *pb.TxnResult) {
-	if result.GetAt() > result.GetReadAt() && c.cfg.Covered != nil {
-		c.cfg.Covered(result.At)
+	if result.GetAt() > result.GetReadAt() && c.cfg.Rounds != nil {
+		c.cfg.Rounds.NoteCovered(result.At)
 	}
 	m.answer(respond(result, nil))
 }

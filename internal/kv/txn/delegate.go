@@ -45,7 +45,7 @@ func (c *Coordinator) leaveAlone(m *member) {
 	if m.delegated {
 		m.answer(&pb.Response{})
 	} else {
-		c.aside([]*member{m}, func() { c.runAlone(m) })
+		c.afterOwnRound(m, func() { c.aside([]*member{m}, func() { c.runAlone(m) }) })
 	}
 }
 

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"cmp"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ type group struct {
 	// began and deadline are in monotonic time.
 	began, deadline time.Duration
 	age             int64
+	// round is the latest of the members'.
+	round uint64
 	// urgent says that the queue is busy, or that its next group needs a key that this one locks.
 	urgent bool
 
@@ -49,6 +52,8 @@ type share struct {
 	err    error
 }
 
+var noHurry = os.Getenv("EBB_TRIAL_NO_HURRY") != ""
+
 // absent holds the place of a member that has left.
 var absent = &pb.Txn{}
 
@@ -62,9 +67,9 @@ func (c *Coordinator) startGroup(q *queue) {
 	var allowed time.Duration
 	g.txns = slices.Grow(g.room.txns[:0], len(members))
 	for _, m := range members {
-		g.txns, g.age, allowed = append(g.txns, m.txn), min(g.age, keys.Age(m.txn)), max(allowed, m.allowed)
+		g.txns, g.age, g.round, allowed = append(g.txns, m.txn), min(g.age, keys.Age(m.txn)), max(g.round, m.round), max(allowed, m.allowed)
 	}
-	g.urgent = len(members) > 1 || q.clearing || locksAny(q.ranges[0], q.contended)
+	g.urgent = g.round != 0 && !noHurry || len(members) > 1 || q.clearing || locksAny(q.ranges[0], q.contended)
 	g.decision = &g.room.decision
 	*g.decision = pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
 	if q.clearing {
@@ -232,7 +237,16 @@ func (g *group) commit() {
 	}{commit: pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared}}
 	m.op.Commit, m.commit.Group = &m.commit, g.part(&m.group, g.hull(g.queue.ranges[0]), txns)
 	m.group.Locked = locked
-	g.starter.Start(&pb.Request{Op: &m.op}, g.deadline, g.committed)
+	g.afterRound(g.round, min(g.deadline, g.rt.Mono()+stuckAfter), func(late error) {
+		if late == nil {
+			g.starter.Start(&pb.Request{Op: &m.op}, g.deadline, g.committed)
+			return
+		}
+		// The senders try again, and the anchor then has them wait for the timekeepers before they take any lock.
+		g.resolveAll(&pb.Outcome{})
+		g.answerAll(late)
+		g.end()
+	})
 }
 
 // leaveOut answers the members that a range has not served, or finds them another way.

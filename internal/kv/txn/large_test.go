@@ -55,7 +55,7 @@ func TestLargeAttemptIsSparedOnlyWhileItIsRenewed(t *testing.T) {
 		c := New(Config{Logger: slog.New(slog.DiscardHandler), Runtime: rt, Router: router, Clock: clock, Local: local})
 		defer c.Close()
 		writes := []*pb.Write{{Key: []byte("a")}, {Key: []byte("x"), Value: make([]byte, route.LargeTxn)}}
-		c.Run(&pb.Txn{Client: 1, Sent: clock.Now(), Then: writes}, home, nil, rt.Mono()+time.Minute, func(*pb.Response) {})
+		c.Run(&pb.Txn{Client: 1, Sent: clock.Now(), Then: writes}, home, nil, 0, rt.Mono()+time.Minute, func(*pb.Response) {})
 		sparedAfter := func(d time.Duration) bool {
 			rt.Sleep(d)
 			clock.Tick()

@@ -39,6 +39,8 @@ type member struct {
 	size     int
 	deadline time.Duration
 	answer   func(*pb.Response)
+	// round is the timekeepers' round that must be heard before it commits, or 0.
+	round uint64
 	// anchorRange is for running it alone. One that another node has delegated has none, and goes back for that.
 	anchorRange *pb.Span
 	delegated   bool
@@ -129,9 +131,9 @@ func (c *Coordinator) enqueue(m *member) {
 		m.clears = false
 	}
 	if m.clears && afar {
-		c.delegate(m, clearingKey)
+		c.afterOwnRound(m, func() { c.delegate(m, clearingKey) })
 	} else if !m.clears && c.mayDelegate(m, ranges[0]) {
-		c.delegate(m, m.home)
+		c.afterOwnRound(m, func() { c.delegate(m, m.home) })
 	} else if q := c.queues.join(m, ranges); q != nil {
 		c.startGroup(q)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/sim/world"
 	"github.com/ebbkv/ebb/internal/kv/kvtest"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -23,7 +24,7 @@ import (
 //
 // Each block has a coordinator, and plays the ranges ..g, g..p and p.. itself. It starts work with
 // "txn STEP...", "alone STEP..." for one that joins no group, or "instant SPAN". Every request that the coordinator sends is printed with a number, and
-// "N RESPONSE" answers it, in protobuf's text format. "wait DURATION" lets time pass.
+// "N RESPONSE" answers it, in protobuf's text format. "wait DURATION" lets time pass. "heard round=N" ends a round of the timekeepers.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
@@ -43,6 +44,21 @@ type script struct {
 	printed string
 	// asked has a function that answers each request sent, until it has been used.
 	asked []func(*pb.Response)
+	heard uint64
+	small bool
+}
+
+func (s *script) Heard() (uint64, error) { return s.heard, nil }
+func (s *script) Small() bool            { return s.small }
+func (*script) NoteCovered(int64)        {}
+
+func (s *script) AwaitRound(ctx context.Context, round uint64) error {
+	for s.heard < round {
+		if !sched.Sleep(ctx, s.rt, time.Millisecond) {
+			return pb.Errorf(pb.Code_UNAVAILABLE, "no timekeepers")
+		}
+	}
+	return nil
 }
 
 func (s *script) run(lines []*kvtest.Line) {
@@ -53,7 +69,7 @@ func (s *script) run(lines []*kvtest.Line) {
 		desc := &pb.Range{Id: uint64(2 + i), Span: span, Generation: 1, Members: []*pb.Member{{Node: 1, Since: 1}}}
 		router.Directory().Learn(&pb.Route{Range: desc, Leader: 1, Term: 1})
 	}
-	c := New(Config{Logger: slog.New(slog.DiscardHandler), Runtime: s.rt, Router: router, Clock: clock, Local: s.send})
+	c := New(Config{Logger: slog.New(slog.DiscardHandler), Runtime: s.rt, Router: router, Clock: clock, Local: s.send, Rounds: s})
 	life, end := s.rt.WithCancel(context.Background())
 	for n, l := range lines {
 		switch word := l.Word(); word {
@@ -65,7 +81,7 @@ func (s *script) run(lines []*kvtest.Line) {
 			if at := l.Int("committed", 0); at != 0 {
 				earlier = &pb.TxnResult{Succeeded: true, At: at, Sums: make([]int64, l.Int("sums", 0))}
 			}
-			c.Run(t, home, earlier, s.rt.Mono()+time.Duration(l.Int("ms", 60_000))*time.Millisecond, func(r *pb.Response) { s.printf("answer to line %d: %s", n+1, kvtest.Format(r)) })
+			c.Run(t, home, earlier, uint64(l.Int("round", 0)), s.rt.Mono()+time.Duration(l.Int("ms", 60_000))*time.Millisecond, func(r *pb.Response) { s.printf("answer to line %d: %s", n+1, kvtest.Format(r)) })
 		case "instant":
 			in := &pb.Instant{Spans: []*pb.Span{l.Span()}, Linearizable: true}
 			s.rt.Go(func() {
@@ -78,6 +94,9 @@ func (s *script) run(lines []*kvtest.Line) {
 			route := router.Directory().Routes(keys.Point(l.Key()), 1)[0]
 			router.Directory().SetNodes([]*pb.Node{{Id: 2, Address: "other"}})
 			router.Directory().Learn(&pb.Route{Range: route.Range, Leader: 2, Term: 2})
+		case "heard": // round=N [small=1]
+			s.heard, s.small = uint64(l.Int("round", 0)), l.Int("small", 0) != 0
+			s.printf("round %d is heard", s.heard)
 		case "wait":
 			d, err := time.ParseDuration(l.Word())
 			l.Check(err)
