@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"cmp"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,7 +24,8 @@ type group struct {
 	age             int64
 	// round is the latest of the members'.
 	round uint64
-	// urgent says that the queue is busy, or that its next group needs a key that this one locks.
+	// urgent says that the node is busy with rounds, whose batches would cost the group more than a round trip, that the queue is busy, or
+	// that its next group needs a key that this one locks.
 	urgent bool
 
 	decision *pb.Decision
@@ -52,8 +52,6 @@ type share struct {
 	err    error
 }
 
-var noHurry = os.Getenv("EBB_TRIAL_NO_HURRY") != ""
-
 // absent holds the place of a member that has left.
 var absent = &pb.Txn{}
 
@@ -69,7 +67,7 @@ func (c *Coordinator) startGroup(q *queue) {
 	for _, m := range members {
 		g.txns, g.age, g.round, allowed = append(g.txns, m.txn), min(g.age, keys.Age(m.txn)), max(g.round, m.round), max(allowed, m.allowed)
 	}
-	g.urgent = g.round != 0 && !noHurry || len(members) > 1 || q.clearing || locksAny(q.ranges[0], q.contended)
+	g.urgent = g.round != 0 || len(members) > 1 || q.clearing || locksAny(q.ranges[0], q.contended)
 	g.decision = &g.room.decision
 	*g.decision = pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
 	if q.clearing {
