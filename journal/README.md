@@ -51,6 +51,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [console](console.md): Why the node renders the pages.
 - [import](import.md): Loading a file in sorted waves.
 - [export-format](export-format.md): An export that cannot pass for whole when it is cut off.
+- [tables-in-and-out](tables-in-and-out.md): Typing a table's columns, an export of rows only, and Parquet.
 
 ## Serving
 

@@ -11,6 +11,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/columnar"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -67,6 +68,9 @@ func exitCode(err error) int {
 		return e.code
 	}
 	if _, ok := errors.AsType[*bulk.InputError](err); ok {
+		return exitUsage
+	}
+	if _, ok := errors.AsType[*columnar.MisfitError](err); ok {
 		return exitUsage
 	}
 	for _, c := range exitCodes {

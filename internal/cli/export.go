@@ -17,34 +17,17 @@ import (
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/base/when"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
+	"github.com/ebbkv/ebb/internal/ui/columnar"
 )
 
 func init() { register(groupData, exportCommand) }
-
-// formatFlag is --format.
-type formatFlag bulk.Format
-
-func (f *formatFlag) Type() string   { return "jsonl|csv" }
-func (f *formatFlag) String() string { return string(*f) }
-
-func (f *formatFlag) Set(arg string) error {
-	if format := bulk.Format(arg); format != bulk.JSONLines && format != bulk.CSV {
-		return errors.New("type jsonl or csv")
-	}
-	*f = formatFlag(arg)
-	return nil
-}
-
-func (f *formatFlag) add(cmd *cobra.Command, usage string) {
-	cmd.Flags().Var(f, "format", usage)
-	_ = cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions([]string{"jsonl", "csv"}, cobra.ShellCompDirectiveNoFileComp))
-}
 
 type exportFlags struct {
 	spans        spanFlags
 	asOf         timeFlag
 	after        afterFlag
-	format       formatFlag
+	format       bulk.Format
+	columns      []columnar.Column
 	output       string
 	where        string
 	skipUnjudged bool
@@ -73,12 +56,16 @@ func exportCommand(a *app) *cobra.Command {
 	var f exportFlags
 	cmd := &cobra.Command{
 		Use:   "export SPANS",
-		Short: "Write a snapshot as JSON Lines or CSV",
-		Long: `Write one consistent snapshot, exact for any bytes. Its last line has a row count and a checksum,
-so that import refuses a file that was cut off. CSV is safe to open in a spreadsheet.
+		Short: "Write a snapshot as JSON Lines, CSV or Parquet",
+		Long: `Write one consistent snapshot, exact for any bytes. Every line is a row of data. The last also has a row count
+and a checksum, so that import refuses a file that was cut off. CSV is safe to open in a spreadsheet.
+
+Parquet has the key in ebb_key, and a typed column for each field of the JSON documents. The first rows decide
+the types, unless --type states them. A row that does not fit stops the export, and is named.
 
 ` + spansHelp + "\n" + timeHelp + "\n" + exprHelp,
 		Example: `  ebb export --prefix invoice/ --as-of 14:01 --output invoices.csv
+  ebb export --prefix invoice/ --output invoices.parquet --type total=decimal:2
   ebb export --all | gzip > all.jsonl.gz`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.export(ctx, &f) }),
@@ -87,13 +74,28 @@ so that import refuses a file that was cut off. CSV is safe to open in a spreads
 	f.asOf.add(cmd, "as-of", "export as of time `T` (default now)")
 	f.after.add(cmd, "as-of")
 	addWhere(cmd, &f.where, &f.skipUnjudged, "keys", overValues)
-	f.format.add(cmd, "the format (default csv if --output ends in .csv, otherwise jsonl)")
+	addChoice(cmd, &f.format, "format", "the `format`: jsonl, csv or parquet (default as --output ends, otherwise jsonl)", bulk.JSONLines, bulk.CSV, bulk.Parquet)
+	f.format, cmd.Flags().Lookup("format").DefValue = "", ""
+	addTypeFlag(cmd, "the type of a Parquet column, as `field=type`: string, integer, decimal:PLACES, boolean or json", func(field, typed string) error {
+		t, err := columnar.ParseType(typed)
+		if f.columns = append(f.columns, columnar.Column{Name: field, Type: t}); field == columnar.KeyColumn {
+			return errors.New("that column holds the keys")
+		}
+		return err
+	})
 	cmd.Flags().StringVarP(&f.output, "output", "o", "-", "the `file` to write, which appears only once it is whole")
 	_ = cmd.MarkFlagFilename("output")
 	return cmd
 }
 
 func (a *app) export(ctx context.Context, f *exportFlags) error {
+	format := cmp.Or(f.format, bulk.FormatOf(f.output))
+	if format != bulk.Parquet && len(f.columns) > 0 {
+		return usagef("--type needs --format parquet")
+	}
+	if format == bulk.Parquet && f.output == "-" && isTerminal(a.rawStdout) {
+		return usagef("Parquet is not text; name a file, as in --output invoices.parquet")
+	}
 	s, err := a.snapshot(ctx, &f.spans, f.asOf, f.after, true)
 	if err != nil {
 		return err
@@ -105,10 +107,15 @@ func (a *app) export(ctx context.Context, f *exportFlags) error {
 	}
 	var count atomic.Int64
 	write := func(w io.Writer) error {
-		if !isTerminal(w) {
-			defer a.startProgress(func(elapsed time.Duration) string { return "Exported " + showRate(count.Load(), elapsed) }).stop()
+		if isTerminal(w) && format != bulk.Parquet {
+			return bulk.Export(w, format, snapshot, &count)
 		}
-		return bulk.Export(w, cmp.Or(bulk.Format(f.format), bulk.FormatOf(f.output)), snapshot, &count)
+		progress := a.startProgress(func(elapsed time.Duration) string { return "Exported " + showRate(count.Load(), elapsed) })
+		defer progress.stop()
+		if format == bulk.Parquet {
+			return columnar.Export(w, snapshot, f.columns, progress.note, &count)
+		}
+		return bulk.Export(w, format, snapshot, &count)
 	}
 	start := time.Now()
 	target := followLinks(f.output)

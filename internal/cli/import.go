@@ -27,15 +27,20 @@ func init() { register(groupData, importCommand) }
 type importFlags struct {
 	read                         bulk.ReadOptions
 	dryRun, resume, allowRepeats bool
+	documents                    *bulk.Documents
+	statesTypes                  bool
 }
 
 func importCommand(a *app) *cobra.Command {
-	var f importFlags
+	f := importFlags{documents: new(bulk.Documents)}
 	cmd := &cobra.Command{
 		Use:   "import [FILE...]",
-		Short: "Load keys from JSON, CSV or the output of a SQL shell",
+		Short: "Load keys or whole tables from JSON, CSV, Parquet or the output of a SQL shell",
 		Long: `Load keys from files or standard input: JSON with "key" and "value", or a table with those columns.
 Other bytes go in "key_base64" and "value_base64". A key that appears twice is refused, unless you add --allow-repeats.
+
+With --key, each row of a table is stored whole, as a JSON document. Numbers keep their digits, and NULLs are null.
+The first rows decide each column's type, unless --type states it. A later cell that does not fit is refused.
 
 A file that could be read in two ways is refused until --input-format says what it is:
 
@@ -55,6 +60,7 @@ Files go quicker than a pipe, since many parts of them are written at once. Befo
 administrator's command also splits the ranges that it will fill, so that all nodes share the work.`,
 		Example: `  ebb import invoices.jsonl
   ebb import dump/*.csv --resume
+  ebb import invoices.csv --key 'invoice/{tenant}/{number:08}' --type zip=string
   ebb import customers.csv --key-column id --value-column email
   psql -c 'copy invoices (id, body) to stdout' | ebb import --input-format copy --columns key,value
   gunzip < all.jsonl.gz | ebb import --tag restore-1`,
@@ -69,6 +75,11 @@ administrator's command also splits the ranges that it will fill, so that all no
 			if len(args) == 0 {
 				args = []string{"-"}
 			}
+			if f.documents.Key != nil {
+				f.read.Documents = f.documents
+			} else if f.statesTypes {
+				return usagef("--type needs --key")
+			}
 			f.read.Unique = !f.allowRepeats
 			return a.importFiles(ctx, args, f)
 		}),
@@ -79,6 +90,19 @@ administrator's command also splits the ranges that it will fill, so that all no
 	addInputFlags(cmd, &f.read)
 	flags.Var(flags.Lookup("input-format").Value, "format", "another `name` for --input-format")
 	flags.StringVar(&f.read.ValueColumn, "value-column", "value", "the `name` of the column or member that holds the value")
+	flags.Func("key", "store whole rows under keys made by a `template`, such as 'invoice/{tenant}/{number:08}', which pads to 8 digits", func(typed string) (err error) {
+		f.documents.Key, err = bulk.ParseKeyTemplate(typed)
+		return err
+	})
+	addTypeFlag(cmd, "with --key, the type of a table's column, as `column=type`: string, number, boolean or json", func(column, typed string) error {
+		if f.statesTypes = true; !slices.Contains(bulk.CellTypes, bulk.CellType(typed)) {
+			return errors.New("the type is string, number, boolean or json")
+		}
+		f.documents.State(column, bulk.CellType(typed))
+		return nil
+	})
+	cmd.MarkFlagsMutuallyExclusive("key", "key-column")
+	cmd.MarkFlagsMutuallyExclusive("key", "value-column")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and write nothing")
 	flags.BoolVar(&f.allowRepeats, "allow-repeats", false, "if a key appears twice, let the later row or file win")
 	flags.BoolVar(&f.resume, "resume", false, "go on from where an import of the same files stopped on this machine")
@@ -94,6 +118,13 @@ func (a *app) importFiles(ctx context.Context, paths []string, f importFlags) er
 		defer func() { _ = pipe.Close() }()
 		if f.resume {
 			return usagef("--resume needs files, and %s is a pipe", fileName(paths[0]))
+		}
+	}
+	if pipe == nil {
+		release, err := convertParquet(ctx, a, files, &f.read)
+		defer release()
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was written", err)
 		}
 	}
 	var reach client.Reach

@@ -10,6 +10,17 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/bulk"
 )
 
+// addTypeFlag adds --type NAME=TYPE, which may be repeated.
+func addTypeFlag(cmd *cobra.Command, usage string, state func(name, typed string) error) {
+	cmd.Flags().Func("type", usage+"; may be repeated", func(arg string) error {
+		i := strings.LastIndexByte(arg, '=')
+		if i <= 0 {
+			return errors.New("give a name and its type, as in zip=string")
+		}
+		return state(arg[:i], arg[i+1:])
+	})
+}
+
 // addInputFlags adds the flags that describe a file of rows or of keys.
 func addInputFlags(cmd *cobra.Command, opts *bulk.ReadOptions) {
 	flags := cmd.Flags()

@@ -1,12 +1,13 @@
 // Package bulk moves many keys between files and a cluster. It writes JSON Lines or CSV. Read, which serves both
 // imports and lists of keys, also takes what spreadsheets and SQL shells write.
 //
-// An export announces itself in its first line and ends with a seal: the number of rows and a
+// An export announces itself in its first line, and its last row carries a seal: the number of rows and a
 // checksum. Reading checks the seal, so a file that was cut off, or whose values a spreadsheet has
 // reformatted, does not pass for the original. A file that is not an export needs no seal.
 package bulk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -33,6 +34,8 @@ const (
 	Aligned Format = "aligned"
 	// List has a key at the start of each line, as Ebb prints them. It has no values.
 	List Format = "list"
+	// Parquet has typed columns. Package columnar writes it, and turns it into JSONLines to be read.
+	Parquet Format = "parquet"
 )
 
 func (f Format) String() string { return string(f) }
@@ -42,14 +45,25 @@ var ReadFormats = []Format{JSONLines, JSONArray, CSV, Plain, Copy, Aligned, List
 
 // FormatOf returns the format to write to a file of the given name.
 func FormatOf(name string) Format {
-	if strings.EqualFold(filepath.Ext(name), ".csv") {
-		return CSV
+	if f := Format(strings.ToLower(strings.TrimPrefix(filepath.Ext(name), "."))); f == CSV || f == Parquet {
+		return f
 	}
 	return JSONLines
 }
 
-// sealName is the JSON member, and the CSV column, that marks an export.
-const sealName = "ebb_export"
+// StartsAsParquet is given the first bytes of a file.
+func StartsAsParquet(head []byte) bool { return bytes.HasPrefix(head, []byte("PAR1\x15")) }
+
+const (
+	// sealName is the CSV column that marks an export. Until 0.6.0 it was also a JSON member, on lines that were not rows.
+	sealName = "ebb_export"
+	// sealMember marks the first and last rows of JSON. It has another name, so that a script which drops those lines drops no row.
+	sealMember = "ebb_seal"
+	// An export of no rows has nothing to carry its seal. As CSV it renames that column.
+	emptySealName = sealName + "_of_no_rows"
+	// NoRows is such an export as JSON Lines. One that failed before its first row is an empty file.
+	NoRows = "\t\n"
+)
 
 const sealLayout = "end: %d rows / checksum %016x / as of %d"
 
@@ -72,6 +86,7 @@ func (s *seal) merge(t seal) {
 type audit struct {
 	begun, ended  int
 	read, claimed seal
+	empty         bool // the file begins as an export of no rows
 	// footers counts the lines such as "(12 rows)" that psql ends a table with, and footed adds up their numbers.
 	footers int
 	footed  uint64
@@ -86,8 +101,12 @@ func (a *audit) merge(b audit) {
 	a.claimed.merge(b.claimed)
 }
 
-// end takes in the text of a seal.
-func (a *audit) end(text string) error {
+// mark takes in the text that begins an export, or that of a seal.
+func (a *audit) mark(text string) error {
+	if text == "begin" {
+		a.begun++
+		return nil
+	}
 	var s seal
 	var at int64
 	if _, err := fmt.Sscanf(text, sealLayout, &s.rows, &s.sum, &at); err != nil {

@@ -103,7 +103,11 @@ func TestEveryCutIsNoticed(t *testing.T) {
 	for _, format := range formats {
 		file := export(format, pairs...)
 		// Only the very end of the seal's line may go: it says when the export was taken.
-		for cut := range strings.LastIndex(file, "as of") {
+		whole := strings.LastIndex(file, "as of")
+		if format == JSONLines {
+			whole = len(file) - 1
+		}
+		for cut := range whole {
 			got, err := read(file[:cut], ReadOptions{})
 			if _, ok := errors.AsType[*InputError](err); !ok || !slices.Equal(got, pairs[:len(got)]) {
 				t.Errorf("%q gave %q, %v", file[:cut], got, err)
@@ -114,14 +118,21 @@ func TestEveryCutIsNoticed(t *testing.T) {
 
 func TestSeal(t *testing.T) {
 	for _, format := range formats {
-		file := export(format, "a", "007", "b", "2")
+		file := export(format, "a", "007", "b", "2", "c", "3")
 		lines := slices.Collect(strings.Lines(file))
+		header, lines := strings.Join(lines[:len(lines)-3], ""), lines[len(lines)-3:]
+		if (header == "") != (format == JSONLines) {
+			t.Errorf("%s has lines that are not rows:\n%s", format, file)
+		}
+		another := func(pairs ...string) string { return strings.TrimPrefix(export(format, pairs...), "\ufeff") }
 		for name, c := range map[string]struct{ file, want string }{
-			"sorted":      {lines[0] + lines[3] + lines[2] + lines[1], ""},
-			"joined":      {file + strings.TrimPrefix(export(format, "c", "3"), "\ufeff"), ""},
-			"row lost":    {lines[0] + lines[1] + lines[3], "had 2 rows and this file has 1"},
-			"reformatted": {strings.Replace(file, "007", "7", 1), "have changed"},
-			"end lost":    {lines[0] + lines[1] + lines[2], "cut off"},
+			"sorted":        {header + lines[2] + lines[1] + lines[0], ""},
+			"joined":        {file + another("d", "4"), ""},
+			"joined, empty": {export(format) + another("d", "4") + another(), ""},
+			"joined, cut":   {another("d", "4") + strings.TrimPrefix(header, "\ufeff") + lines[0], "export it again"},
+			"row lost":      {header + lines[0] + lines[2], "had 3 rows and this file has 2"},
+			"reformatted":   {strings.Replace(file, "007", "7", 1), "have changed"},
+			"end lost":      {header + lines[0] + lines[1], "cut off"},
 		} {
 			if _, err := read(c.file, ReadOptions{}); (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
 				t.Errorf("%s, %s: got %v, want %q", format, name, err, c.want)
@@ -129,6 +140,21 @@ func TestSeal(t *testing.T) {
 			if _, err := read(c.file, ReadOptions{NoVerify: true}); err != nil {
 				t.Errorf("%s, %s, unverified: %v", format, name, err)
 			}
+		}
+	}
+}
+
+func TestExportsOfEarlierReleasesAreChecked(t *testing.T) {
+	mark := regexp.MustCompile(`end: [^"\n]*`).FindString(export(CSV, "a", "=1"))
+	for _, file := range []string{
+		`{"ebb_export":"begin","as_of":"1"}` + "\n" + `{"key":"a","value":"=1","at":"1"}` + "\n" + `{"ebb_export":"` + mark + `"}` + "\n",
+		"\ufeffkey,value,key_base64,value_base64,at,ebb_export\na,'=1,,,1,\n,,,,," + mark + "\n",
+	} {
+		if got, err := read(file, ReadOptions{}); err != nil || !slices.Equal(got, []string{"a", "=1"}) {
+			t.Errorf("%q gives %q, %v", file, got, err)
+		}
+		if _, err := read(strings.Replace(file, "=1", "=2", 1), ReadOptions{}); err == nil {
+			t.Errorf("a change to %q is not noticed", file)
 		}
 	}
 }

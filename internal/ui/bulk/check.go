@@ -58,6 +58,11 @@ func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 	each, first := make([]Contents, len(files)), &head{room: k.waveBytes}
 	seen := newRepeats(k.opts, files)
 	defer seen.close()
+	if k.opts.Documents != nil { // the first file's rows give the types
+		if err := eachRow(files[:1], k.opts, func(Row) bool { return false }); err != nil {
+			return nil, err
+		}
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(1 + runtime.GOMAXPROCS(0)/4)
 	for i, f := range files {
@@ -82,7 +87,7 @@ func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 	if first.room > 0 {
 		// A row would keep alive a whole buffer of each small file.
 		keep := func(row Row) bool { return first.add(Row{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value)}) }
-		if err := eachRow(files[1:], k.opts, keep); err != nil {
+		if err := eachRow(files[1:], k.opts.quiet(), keep); err != nil {
 			return nil, err
 		}
 	}
@@ -114,9 +119,8 @@ func (h *head) add(row Row) (wantsMore bool) {
 	return h.room > 0
 }
 
-// eachRow reads checked files again, in order, until visit returns false.
+// eachRow reads files in order, until visit returns false.
 func eachRow(files []File, opts ReadOptions, visit func(Row) bool) error {
-	opts.Note = nil
 	more := true
 	for i := 0; more && i < len(files); i++ {
 		raw, closeFile, err := files[i].Open()

@@ -72,6 +72,8 @@ func (t *table) splitCopy(line string) (cells []string, _ error) {
 			cell, line = append(cell, delimiter...), line[len(delimiter):]
 		case known, !t.uses(len(cells)):
 			cell, line = append(cell, meant), line[1:]
+		case line[0] == 'N' && t.documents != nil:
+			cell, line = append(cell, null...), line[1:]
 		case line[0] == 'N':
 			return nil, fmt.Errorf(`%q is NULL (\N); use coalesce for an empty value, or leave the row out`, t.header[len(cells)])
 		default:

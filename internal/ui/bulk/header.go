@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -110,6 +111,12 @@ func newTable(names []string, delimiter rune, opts ReadOptions) *table {
 	if t.key, t.seal = findColumn(t.header, opts.KeyColumn), slices.Index(t.header, sealName); !opts.KeysOnly || t.seal >= 0 { // a seal sums the values too
 		t.value = findColumn(t.header, opts.ValueColumn)
 	}
+	if opts.Documents != nil {
+		if t.documents = opts.Documents.columnsOf(names, t.header); t.documents == nil {
+			return nil
+		}
+		t.key, t.value = column{text: t.documents.keyCells[0], binary: -1}, column{text: len(names) - 1, binary: -1}
+	}
 	if t.key.last() < 0 || t.value.last() < 0 && !opts.KeysOnly {
 		return nil
 	}
@@ -149,6 +156,15 @@ func explainNoHeader(head []byte, opts ReadOptions) error {
 	if opts.KeysOnly {
 		columns, flags, example = fmt.Sprintf("the column %q", opts.KeyColumn), "--key-column", "key,reason"
 	}
+	if opts.Documents != nil {
+		var names []string
+		for _, f := range opts.Documents.Key.fields {
+			names = append(names, strconv.Quote(f.column))
+		}
+		columns, flags, example = "the key's "+strings.Join(names, " and "), "another --key", "tenant,number,total"
+	} else if !opts.KeysOnly {
+		flags += ", or --key to store whole rows"
+	}
 	if opts.Columns != nil {
 		return fmt.Errorf("--columns must name %s", columns)
 	}
@@ -156,6 +172,9 @@ func explainNoHeader(head []byte, opts ReadOptions) error {
 }
 
 func headerName(cell string) string {
+	if isEmptyExport(cell) {
+		return sealName
+	}
 	return strings.ToLower(strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")))
 }
 
@@ -212,7 +231,7 @@ func (t *table) checkHeader(opts ReadOptions) error {
 	}
 	for i, name := range t.header {
 		switch first := slices.Index(t.header, name); {
-		case first < i && t.uses(first):
+		case first < i && t.uses(first) && name != "":
 			return fmt.Errorf("two columns are named %q", name)
 		case name != "" && name != "at" && !t.uses(i) && !opts.KeysOnly:
 			opts.Note(fmt.Sprintf("leaving out the column %.80q", name))

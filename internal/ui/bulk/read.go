@@ -58,12 +58,18 @@ type ReadOptions struct {
 	Columns []string
 	// The columns, or JSON members, to read; by default "key" and "value". Each may have a _base64 twin.
 	KeyColumn, ValueColumn string
+	Documents              *Documents   // if not nil, whole rows are stored, in place of those columns
 	NoVerify               bool         // skip the checks of an export's seal, and of the last row's end
 	Unique                 bool         // refuse a key that two rows have
 	KeysOnly               bool         // the file is a list of keys, and any values are passed over
 	Note                   func(string) // told of anything in the file that is left out; may be nil
 	// isRow, if set, tells a row from a title by the text of its line.
 	isRow func(line []byte) bool
+}
+
+func (o ReadOptions) quiet() ReadOptions {
+	o.Note = nil
+	return o
 }
 
 // Read yields the rows of a file in order. A failure is a last (Row{}, err).
@@ -153,6 +159,7 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 		limit = maxListedLine
 	}
 	first := bytes.TrimSpace(head)
+	total.empty = string(head) == NoRows
 	switch guess := opts.Format == "" && opts.Columns == nil; {
 	case opts.Format == JSONLines || len(first) == 0 && !opts.mayBeList() && opts.Format != List ||
 		(guess || opts.Format == Copy && opts.Columns == nil) && bytes.HasPrefix(first, []byte("{")):
@@ -182,7 +189,18 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 	// Without a header, only quotes or escapes show that a carriage return is no part of a value.
 	t.crlf = t.endsInCRLF(t.text) || t.text == nil && (t.format == CSV || t.format == Copy) && t.endsInCRLF(head)
 	t.mayBeUnended, t.formatIsNamed = opts.NoVerify || opts.KeysOnly && t.format != Copy, opts.Format != ""
-	if t.seal >= 0 {
+	if t.documents != nil {
+		rows := head[start:]
+		if len(head) == in.Size() {
+			rows = rows[:t.cut(rows)]
+		}
+		if err := opts.Documents.chooseTypes(t, rows, opts.Note); err != nil {
+			return nil, &InputError{t.line, err}
+		}
+	}
+	if isEmptyExport(string(t.text)) {
+		total.empty = true
+	} else if t.seal >= 0 {
 		total.begun++
 	}
 	firstLine := bytes.Count(head[:start], []byte("\n")) + 1
@@ -202,6 +220,8 @@ func checkIsText(head []byte) error {
 		return errors.New("it is compressed with gzip; pipe it through gunzip")
 	case bytes.HasPrefix(head, []byte("PK\x03\x04")), bytes.HasPrefix(head, []byte("\xd0\xcf\x11\xe0")):
 		return errors.New("it is a workbook or an archive; save the sheet as CSV UTF-8")
+	case StartsAsParquet(head):
+		return errors.New("it is Parquet, which only ebb import reads, and not from a pipe or beside other formats")
 	}
 	return nil
 }
@@ -252,7 +272,7 @@ func finish(a *audit, opts ReadOptions) error {
 		return &InputError{Err: err}
 	}
 	// An export that failed before its first line leaves an empty file.
-	if a.read.rows == 0 && a.ended == 0 && !opts.KeysOnly {
+	if a.read.rows == 0 && a.ended == 0 && !a.empty && !opts.KeysOnly {
 		return &InputError{Err: errors.New("there are no rows in it")}
 	}
 	return nil

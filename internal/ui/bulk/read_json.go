@@ -16,6 +16,7 @@ var errOpenObject = errors.New("the line ends inside its object: the file is cut
 type jsonSyntax struct {
 	key, value string
 	keysOnly   bool
+	documents  *Documents
 	// copied says that each line has COPY's escapes. ifCopied, if set, is the error for a row that may have them.
 	copied   bool
 	ifCopied error
@@ -23,10 +24,10 @@ type jsonSyntax struct {
 
 // newJSONSyntax is given the start of the file.
 func newJSONSyntax(opts ReadOptions, head []byte, ifCopied error) jsonSyntax {
-	if opts.Format != "" || opts.KeysOnly || bytes.Contains(head, []byte(`{"`+sealName+`"`)) {
+	if opts.Format != "" || opts.KeysOnly || bytes.Contains(head, []byte(`{"`+sealName+`"`)) || bytes.Contains(head, []byte(`{"`+sealMember+`"`)) {
 		ifCopied = nil
 	}
-	return jsonSyntax{opts.KeyColumn, opts.ValueColumn, opts.KeysOnly, opts.Format == Copy, ifCopied}
+	return jsonSyntax{opts.KeyColumn, opts.ValueColumn, opts.KeysOnly, opts.Documents, opts.Format == Copy, ifCopied}
 }
 
 func (jsonSyntax) cut(text []byte) int { return wholeLines(text) }
@@ -81,16 +82,14 @@ func (p *jsonParser) parseLine(line []byte, number int) error {
 		return p.ifCopied
 	}
 	row, mark, err := p.members(line)
+	if err == nil && mark != nil {
+		err = p.chunk.audit.mark(string(mark))
+	}
 	switch {
-	case err != nil:
+	case err != nil, mark != nil && row.Key == nil && row.Value == nil:
 		return err
-	case string(mark) == "begin":
-		p.chunk.audit.begun++
-		return nil
-	case mark != nil:
-		return p.chunk.audit.end(string(mark))
 	case row.Key == nil:
-		return fmt.Errorf("there is no %q; name the member that holds it with --key-column", p.key)
+		return fmt.Errorf("there is no %q; name the member that holds it with --key-column, or store whole objects with --key", p.key)
 	case row.Value == nil && !p.keysOnly:
 		return fmt.Errorf("there is no %q; name the member that holds it with --value-column", p.value)
 	}
@@ -99,6 +98,10 @@ func (p *jsonParser) parseLine(line []byte, number int) error {
 }
 
 func (p *jsonParser) members(line []byte) (row Row, mark []byte, err error) {
+	if p.documents != nil {
+		row, err = p.documents.fromObject(line)
+		return row, nil, err
+	}
 	p.buf = *bytes.NewBuffer(line) // the decoder parses a bytes.Buffer in place
 	p.dec.Reset(&p.buf)
 	_, err = p.dec.ReadToken()
@@ -119,7 +122,7 @@ func (p *jsonParser) members(line []byte) (row Row, mark []byte, err error) {
 			if err = setField(&row.Value, p.value, raw, binary); p.keysOnly {
 				err = nil
 			}
-		case string(name) == sealName:
+		case string(name) == sealName, string(name) == sealMember:
 			err = setField(&mark, sealName, raw, binary)
 		case string(name) == "at", string(name) == "as_of":
 		default:

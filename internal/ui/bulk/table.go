@@ -23,6 +23,8 @@ type table struct {
 
 	key, value column
 	seal       int // the column that marks an export, or -1
+	// documents, if not nil, makes the rows. key is then the key's first column, and value the last of all.
+	documents *documentColumns
 
 	// crlf says that its rows end in CRLF, and mayBeUnended that the last one need not end at all.
 	crlf, mayBeUnended bool
@@ -34,7 +36,7 @@ type table struct {
 }
 
 func (t *table) uses(i int) bool {
-	return i == t.key.text || i == t.key.binary || i == t.value.text || i == t.value.binary || i == t.seal
+	return t.documents != nil || i == t.key.text || i == t.key.binary || i == t.value.text || i == t.value.binary || i == t.seal
 }
 
 // cut relies on CSV's quotes coming in pairs: a line feed ends a row if an even number of them precede it.
@@ -80,6 +82,9 @@ func (t *table) parseLine(c *chunk, line []byte, number int) error {
 	if err != nil {
 		return err
 	}
+	if t.documents != nil && t.format != Copy {
+		markNulls(record, func(int) bool { return false })
+	}
 	return t.parseRecord(c, record, number)
 }
 
@@ -87,6 +92,7 @@ func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 	records := csv.NewReader(bytes.NewReader(text))
 	records.Comma, records.FieldsPerRecord, records.ReuseRecord = t.delimiter, -1, true
 	hasReturns := t.seal < 0 && bytes.Contains(text, []byte("\r\n"))
+	atLine, lineStart := 1, 0 // a line of text, and its offset
 	for {
 		record, err := records.Read()
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -98,6 +104,15 @@ func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 		raw := text[:records.InputOffset()]
 		if hasReturns {
 			restoreReturns(record, raw)
+		}
+		if t.documents != nil {
+			markNulls(record, func(cell int) bool {
+				line, column := records.FieldPos(cell)
+				for ; atLine < line; atLine++ {
+					lineStart += bytes.IndexByte(text[lineStart:], '\n') + 1
+				}
+				return bytes.HasPrefix(text[min(lineStart+column-1, len(text)):], []byte(`"`))
+			})
 		}
 		line, _ := records.FieldPos(0)
 		if err = t.checkRecordEnds(record, raw); err == nil {
@@ -113,7 +128,7 @@ var footer = regexp.MustCompile(`^\((\d{1,18}) rows?\)$`)
 
 func (t *table) parseRecord(c *chunk, record []string, line int) (err error) {
 	switch {
-	case !slices.ContainsFunc(record, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
+	case !slices.ContainsFunc(record, func(cell string) bool { return (cell != null || t.format == Copy) && strings.TrimSpace(cell) != "" }):
 		return nil
 	case len(record) == 1 && footer.MatchString(record[0]):
 		rows, _ := strconv.ParseUint(footer.FindStringSubmatch(record[0])[1], 10, 64)
@@ -122,18 +137,26 @@ func (t *table) parseRecord(c *chunk, record []string, line int) (err error) {
 	case len(record) < t.width:
 		return fmt.Errorf("the row has %d of the header's %d fields; is the file cut off, or a cell broken over lines?", len(record), len(t.header))
 	case t.seal >= 0 && slices.EqualFunc(record, t.header, isNamed):
-		c.audit.begun++
+		if !isEmptyExport(record[t.seal]) {
+			c.audit.begun++
+		}
 		return nil
 	case t.seal < 0 && t.isHeader(record):
 		return errors.New("this repeats the header, as where two files were joined; give each file by itself, or if it is data give the columns other names")
 	}
 	for i, cell := range record {
-		if cell != "" && i > 0 && (i >= len(t.header) || t.header[i] == "") || i >= len(t.header) && t.format != CSV {
+		if cell != "" && cell != null && (i > 0 || t.documents != nil) && (i >= len(t.header) || t.header[i] == "") || i >= len(t.header) && t.format != CSV {
 			return fmt.Errorf("field %d has no name in the header; a value with %q in it needs CSV, and double quotes", i+1, t.delimiter)
 		}
 	}
 	if t.seal >= 0 && t.seal < len(record) && record[t.seal] != "" {
-		return c.audit.end(record[t.seal])
+		// Until 0.6.0 the seal had a row to itself.
+		if err := c.audit.mark(record[t.seal]); err != nil || t.cell(record, t.key.text)+t.cell(record, t.key.binary) == "" {
+			return err
+		}
+	}
+	if t.documents != nil {
+		return t.documents.add(c, record, line)
 	}
 	row := Row{Line: line}
 	if row.Key, err = t.field(record, t.key); err != nil {
@@ -151,8 +174,10 @@ func (t *table) parseRecord(c *chunk, record []string, line int) (err error) {
 }
 
 func isNamed(cell, name string) bool {
-	return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")), name)
+	return strings.EqualFold(strings.TrimSpace(strings.TrimPrefix(cell, "\ufeff")), name) || name == sealName && isEmptyExport(cell)
 }
+
+func isEmptyExport(header string) bool { return strings.Contains(header, emptySealName) }
 
 // isHeader reports whether a row names the column of keys and another of the header's, in any order. The rows under it may have theirs swapped.
 func (t *table) isHeader(record []string) bool {

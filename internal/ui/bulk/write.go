@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/csv"
 	"fmt"
@@ -35,38 +36,59 @@ func RowSize(row client.Row) int { return len(row.Key) + len(row.Value) + rowOve
 
 // Export writes a snapshot, adding to count as it goes. If it fails, the output has no seal.
 func Export(w io.Writer, format Format, snapshot Snapshot, count *atomic.Int64) error {
+	out := exportWriter{w: w, format: format, snapshot: snapshot}
 	var total seal
-	begun := false
-	write := func(text []byte) error {
-		if !begun {
-			text, begun = append(exportHeader(format, snapshot.At()), text...), true
-		}
-		_, err := w.Write(text)
-		return err
-	}
+	var held []byte // the latest row, which carries the seal if it turns out to be the last
 	batches := inorder.Batches(snapshot.All(), chunkBytes, RowSize)
 	for part, err := range inorder.Map(batches, func(rows []client.Row) encoded { return encode(format, rows) }) {
-		if err == nil {
-			err = write(part.text)
-		}
 		if err != nil {
 			return err
 		}
+		last := wholeLines(part.text[:len(part.text)-1])
+		if err := cmp.Or(out.write(held, ""), out.write(part.text[:last], "")); err != nil {
+			return err
+		}
+		held = part.text[last:]
 		total.merge(part.seal)
 		count.Add(int64(part.seal.rows))
 	}
-	mark := fmt.Sprintf(sealLayout, total.rows, total.sum, int64(snapshot.At()))
-	if format == CSV {
-		return write(fmt.Appendf(nil, ",,,,,%s\n", mark))
+	if total.rows == 0 {
+		empty := map[Format]string{CSV: csvHeader + emptySealName + "\n", JSONLines: NoRows}
+		_, err := io.WriteString(w, empty[format])
+		return err
 	}
-	return write(fmt.Appendf(nil, `{"%s":"%s"}`+"\n", sealName, mark))
+	return out.write(held, fmt.Sprintf(sealLayout, total.rows, total.sum, int64(snapshot.At())))
 }
 
-func exportHeader(format Format, at client.Timestamp) []byte {
-	if format == CSV { // without the byte order mark, Excel does not read UTF-8
-		return []byte("\ufeffkey,value,key_base64,value_base64,at," + sealName + "\n")
+// csvHeader lacks the name of the last column. Without the byte order mark, Excel does not read UTF-8.
+const csvHeader = "\ufeffkey,value,key_base64,value_base64,at,"
+
+// exportWriter adds an export's marks to its rows.
+type exportWriter struct {
+	w        io.Writer
+	format   Format
+	snapshot Snapshot
+	begun    bool
+}
+
+// write takes whole rows, or just one if there is a seal.
+func (e *exportWriter) write(rows []byte, seal string) error {
+	switch {
+	case len(rows) == 0:
+		return nil
+	case e.format == CSV:
+		if seal != "" {
+			rows = fmt.Appendf(nil, "%s%s\n", rows[:len(rows)-1], seal)
+		}
+		if !e.begun {
+			rows = append([]byte(csvHeader+sealName+"\n"), rows...)
+		}
+	case seal != "" || !e.begun:
+		rows = fmt.Appendf(nil, `{"%s":"%s","as_of":"%s",%s`, sealMember, cmp.Or(seal, "begin"), e.snapshot.At(), rows[1:])
 	}
-	return fmt.Appendf(nil, `{"%s":"begin","as_of":"%s"}`+"\n", sealName, at)
+	e.begun = true
+	_, err := e.w.Write(rows)
+	return err
 }
 
 type encoded struct {

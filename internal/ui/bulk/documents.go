@@ -1,0 +1,200 @@
+package bulk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ebbkv/ebb/internal/base/document"
+	"github.com/ebbkv/ebb/internal/base/text"
+)
+
+// Documents has each row of a table stored whole, as a JSON object. One serves all the files of an import, so that they agree on types.
+//
+// A column's type is stated, or taken from the first rows. A later cell that does not have it is refused,
+// so no column ever mixes numbers with strings.
+type Documents struct {
+	Key *KeyTemplate
+
+	mu     sync.Mutex
+	stated map[string]CellType // by headerName
+	found  map[string]CellType
+}
+
+// State gives a column's type, before anything is read.
+func (d *Documents) State(column string, t CellType) {
+	if d.stated == nil {
+		d.stated = map[string]CellType{}
+	}
+	d.stated[headerName(column)] = t
+}
+
+// null stands for a NULL among a record's cells. No text is equal to it, since it is not UTF-8.
+const null = "\xffNULL"
+
+var errExportHasKeys = errors.New("it is an export, which has its keys already; leave out --key")
+
+// documentColumns are the members that one table's rows become.
+type documentColumns struct {
+	key      *KeyTemplate
+	keyCells []int // the column of each field of the key
+	names    []string
+	prefixes [][]byte // each name as JSON, and a colon
+	types    []CellType
+	// samples, while it is not nil, gathers each column's cells in place of making rows.
+	samples [][]string
+}
+
+// columnsOf returns nil unless a header has all the columns of the key.
+func (d *Documents) columnsOf(names, header []string) *documentColumns {
+	c := &documentColumns{key: d.Key}
+	for _, f := range d.Key.fields {
+		c.keyCells = append(c.keyCells, slices.Index(header, f.column))
+	}
+	if slices.Contains(c.keyCells, -1) {
+		return nil
+	}
+	for _, name := range names {
+		name = strings.TrimSpace(strings.TrimPrefix(name, "\ufeff"))
+		quoted, _ := jsontext.AppendQuote(nil, name) // chooseTypes refuses what is not UTF-8
+		c.names, c.prefixes = append(c.names, name), append(c.prefixes, append(quoted, ':'))
+	}
+	return c
+}
+
+// chooseTypes is given the first rows of a table.
+func (d *Documents) chooseTypes(t *table, rows []byte, note func(string)) error {
+	c := t.documents
+	if t.seal >= 0 {
+		return errExportHasKeys
+	}
+	if !utf8.ValidString(strings.Join(c.names, "")) {
+		return errNotUTF8
+	}
+	for _, name := range slices.Sorted(maps.Keys(d.stated)) {
+		if !slices.Contains(t.header, name) {
+			return fmt.Errorf("--type names %q, and there is no such column", name)
+		}
+	}
+	c.samples = make([][]string, len(c.names))
+	_ = t.parse(new(chunk), rows, 1) // any fault is met again, and reported then
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.found == nil {
+		d.found = map[string]CellType{}
+	}
+	var chosen []string
+	for i, name := range t.header {
+		_, isStated := d.stated[name]
+		if _, known := d.found[name]; isStated {
+			d.found[name] = d.stated[name]
+		} else if !known {
+			if d.found[name] = typeOfColumn(c.samples[i]); d.found[name] != "" {
+				chosen = append(chosen, fmt.Sprintf("%s=%s", text.Value(c.names[i]), d.found[name]))
+			}
+		}
+		c.types = append(c.types, d.found[name])
+	}
+	if c.samples = nil; len(chosen) > 0 {
+		note("the first rows give these types, which --type changes: " + strings.Join(chosen, " "))
+	}
+	return nil
+}
+
+// add makes a row of a record.
+func (c *documentColumns) add(to *chunk, record []string, line int) error {
+	size := 2
+	for i, cell := range record[:min(len(record), len(c.names))] {
+		if size += len(c.prefixes[i]) + len(cell) + 3; c.samples != nil && cell != null && cell != "" {
+			c.samples[i] = append(c.samples[i], cell)
+		}
+	}
+	if c.samples != nil {
+		return nil
+	}
+	key, err := c.key.key(func(field int) string { return strings.TrimPrefix(record[c.keyCells[field]], null) })
+	if err != nil {
+		return err
+	}
+	value := append(make([]byte, 0, size), '{')
+	for i, name := range c.names {
+		if name == "" {
+			continue
+		}
+		cell := record[i]
+		// A program that quotes every cell has no other way to write a null.
+		if value = append(value, c.prefixes[i]...); cell == null || cell == "" && c.types[i] != StringCells && c.types[i] != "" {
+			value = append(value, "null"...)
+		} else if value, err = c.types[i].appendValue(value, cell); err != nil {
+			return c.explain(i, cell, err)
+		}
+		value = append(value, ',')
+	}
+	value[len(value)-1] = '}'
+	return to.add(Row{Key: key, Value: value, Line: line})
+}
+
+func (c *documentColumns) explain(i int, cell string, err error) error {
+	flag := func(t CellType) string { return text.Command("--type", fmt.Sprintf("%s=%s", c.names[i], t)) }
+	switch {
+	case !errors.Is(err, errMisfit):
+		return err
+	case c.types[i] == "":
+		return fmt.Errorf("%q is null in the first rows, so %.40q may or may not be text; pass %s or %s", c.names[i], cell, flag(typeOf([]string{cell})), flag(StringCells))
+	}
+	return fmt.Errorf("%q has the type %s, and %.40q does not; correct it, or pass %s to store the column as text", c.names[i], c.types[i], cell, flag(StringCells))
+}
+
+// markNulls puts null for each empty cell, but for those that were written in quotes.
+func markNulls(record []string, quoted func(cell int) bool) {
+	for i, cell := range record {
+		if cell == "" && !quoted(i) {
+			record[i] = null
+		}
+	}
+}
+
+// fromObject makes a row of a JSON object, which keeps its bytes unless it has several lines.
+func (d *Documents) fromObject(object []byte) (row Row, err error) {
+	if len(d.stated) > 0 {
+		return row, errors.New("JSON and Parquet have their own types; leave out --type")
+	}
+	value := jsontext.Value(bytes.Clone(object))
+	if bytes.ContainsRune(value, '\n') || !value.IsValid() {
+		if err := value.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)); err != nil {
+			return row, err
+		}
+	}
+	cells := make([]string, len(d.Key.fields))
+	document.Split(value, func(quoted, member []byte) {
+		name, _ := document.Unquote(quoted)
+		if string(name) == sealName || string(name) == sealMember {
+			err = errExportHasKeys
+		}
+		for i, f := range d.Key.fields {
+			switch {
+			case !strings.EqualFold(string(name), f.column):
+			case cells[i] != "":
+				err = fmt.Errorf("two members give %q", f.column)
+			case member[0] == '"':
+				plain, _ := document.Unquote(member)
+				cells[i] = string(plain)
+			case member[0] == '{' || member[0] == '[':
+				err = fmt.Errorf("the key needs %q, which is an object or an array", f.column)
+			case member[0] != 'n':
+				cells[i] = string(member)
+			}
+		}
+	})
+	if row.Value = value; err == nil {
+		row.Key, err = d.Key.key(func(field int) string { return cells[field] })
+	}
+	return row, err
+}

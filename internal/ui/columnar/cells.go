@@ -1,0 +1,150 @@
+package columnar
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/apd/v3"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// A formatter appends a cell that is not null, as JSON. Its errors follow the column's name.
+type formatter func(dst []byte, v parquet.Value) ([]byte, error)
+
+func formatterOf(f parquet.Field) (formatter, error) {
+	if !f.Leaf() || f.Repeated() {
+		return nil, errors.New("is nested; write it as JSON, as DuckDB's to_json does")
+	}
+	var logical format.LogicalTypeValue
+	if t := f.Type().LogicalType(); t != nil {
+		logical = t.Value
+	}
+	switch t := logical.(type) {
+	case *format.DecimalType:
+		return decimalFormatter(t.Scale)
+	case *format.JsonType:
+		return appendJSON, nil
+	case *format.UUIDType:
+		return appendUUID, nil
+	case *format.DateType:
+		return timeFormatter(time.DateOnly, func(days int64) time.Time { return time.Unix(days*24*3600, 0) }), nil
+	case *format.TimeType:
+		return timeFormatter("15:04:05.999999999", inUnit(t.Unit)), nil
+	case *format.TimestampType:
+		if t.IsAdjustedToUTC {
+			return timeFormatter(time.RFC3339Nano, inUnit(t.Unit)), nil
+		}
+		return timeFormatter("2006-01-02T15:04:05.999999999", inUnit(t.Unit)), nil
+	case *format.IntType:
+		if !t.IsSigned {
+			return appendUnsigned, nil
+		}
+	case nil, *format.StringType, *format.EnumType, *format.NullType:
+	default:
+		return nil, fmt.Errorf("has the type %s, which JSON lacks; cast it to text", f.Type())
+	}
+	if kind := f.Type().Kind(); kind == parquet.Int96 || kind == parquet.FixedLenByteArray {
+		return nil, fmt.Errorf("has the type %s, which JSON lacks; cast it to text", f.Type())
+	}
+	return appendPlain, nil
+}
+
+func appendPlain(dst []byte, v parquet.Value) ([]byte, error) {
+	switch v.Kind() {
+	case parquet.Boolean:
+		return strconv.AppendBool(dst, v.Boolean()), nil
+	case parquet.Int32, parquet.Int64:
+		return strconv.AppendInt(dst, signed(v), 10), nil
+	case parquet.Float:
+		return appendFloat(dst, float64(v.Float()), 32)
+	case parquet.Double:
+		return appendFloat(dst, v.Double(), 64)
+	default:
+		if dst, err := jsontext.AppendQuote(dst, v.ByteArray()); err == nil {
+			return dst, nil
+		}
+		return nil, errors.New("is not UTF-8 text; cast it to base64")
+	}
+}
+
+func signed(v parquet.Value) int64 {
+	if v.Kind() == parquet.Int32 {
+		return int64(v.Int32())
+	}
+	return v.Int64()
+}
+
+func appendUnsigned(dst []byte, v parquet.Value) ([]byte, error) {
+	if v.Kind() == parquet.Int32 {
+		return strconv.AppendUint(dst, uint64(v.Uint32()), 10), nil
+	}
+	return strconv.AppendUint(dst, v.Uint64(), 10), nil
+}
+
+func appendFloat(dst []byte, f float64, bits int) ([]byte, error) {
+	if math.IsNaN(f) || math.IsInf(f, 0) {
+		return nil, fmt.Errorf("is %v, which JSON lacks", f)
+	}
+	return jsontext.AppendFloat(dst, f, bits), nil
+}
+
+func appendJSON(dst []byte, v parquet.Value) ([]byte, error) {
+	value := jsontext.Value(v.ByteArray())
+	if err := value.Compact(); err != nil {
+		return nil, errors.New("is not valid JSON")
+	}
+	return append(dst, value...), nil
+}
+
+func appendUUID(dst []byte, v parquet.Value) ([]byte, error) {
+	b := v.ByteArray()
+	if len(b) != 16 {
+		return nil, errors.New("is not a UUID")
+	}
+	return fmt.Appendf(dst, `"%x-%x-%x-%x-%x"`, b[:4], b[4:6], b[6:8], b[8:10], b[10:]), nil
+}
+
+func decimalFormatter(places int32) (formatter, error) {
+	const mostPlaces = 1000
+	if places < 0 || places > mostPlaces {
+		return nil, fmt.Errorf("has %d decimal places", places)
+	}
+	return func(dst []byte, v parquet.Value) ([]byte, error) {
+		if v.Kind() == parquet.Int32 || v.Kind() == parquet.Int64 {
+			return apd.New(signed(v), -places).Append(dst, 'f'), nil
+		}
+		b := v.ByteArray()
+		n := new(big.Int).SetBytes(b)
+		if len(b) > 0 && b[0] >= 0x80 {
+			n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))))
+		}
+		return apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(n), -places).Append(dst, 'f'), nil
+	}, nil
+}
+
+func inUnit(unit format.TimeUnit) func(int64) time.Time {
+	switch unit.Value.(type) {
+	case *format.MilliSeconds:
+		return time.UnixMilli
+	case *format.MicroSeconds:
+		return time.UnixMicro
+	default:
+		return func(n int64) time.Time { return time.Unix(0, n) }
+	}
+}
+
+func timeFormatter(layout string, timeOf func(int64) time.Time) formatter {
+	return func(dst []byte, v parquet.Value) ([]byte, error) {
+		t := timeOf(signed(v)).UTC()
+		if t.Year() < 0 || t.Year() > 9999 {
+			return nil, errors.New("is infinite, or outside the years 0 to 9999; cast it to text")
+		}
+		return append(t.AppendFormat(append(dst, '"'), layout), '"'), nil
+	}
+}

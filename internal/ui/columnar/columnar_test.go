@@ -1,0 +1,131 @@
+package columnar
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
+)
+
+// values is a snapshot whose keys are k0, k1 and so on.
+type values []string
+
+func (values) At() client.Timestamp { return 1 }
+
+func (v values) All() iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		for i, value := range v {
+			if !yield(client.Row{Key: fmt.Appendf(nil, "k%d", i), Value: []byte(value)}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func export(v values, stated ...Column) (file []byte, types string, err error) {
+	var out bytes.Buffer
+	err = Export(&out, v, stated, func(note string) { _, types, _ = strings.Cut(note, ": ") }, new(atomic.Int64))
+	return out.Bytes(), types, err
+}
+
+func decode(t *testing.T, file []byte, keyed bool) (string, error) {
+	var out strings.Builder
+	err := ToJSONLines(t.Context(), &out, bytes.NewReader(file), int64(len(file)), keyed, new(atomic.Int64))
+	return out.String(), err
+}
+
+func TestDocumentsSurvive(t *testing.T) {
+	v := values{
+		`{"n":-9223372036854775808,"total":-0.10,"big":99999999999999999999999999999999999999,"s":"é\n","paid":true,"lines":[{"a":1.0}],"mixed":1,"none":null}`,
+		`{"n":null,"total":12345678901234567890.01,"big":-1,"s":"","paid":false,"lines":null,"mixed":"1","none":null}`,
+	}
+	for range 3000 { // several batches and pages
+		v = append(v, strings.Replace(v[1], `"s":""`, fmt.Sprintf(`"s":"%0300d"`, len(v)), 1))
+	}
+	defer func(n int) { groupBytes = n }(groupBytes)
+	groupBytes = 600 << 10
+	file, types, err := export(v)
+	if want := "n=integer total=decimal:2 big=decimal:0 s=string paid=boolean lines=json mixed=json none=string"; err != nil || types != want {
+		t.Fatalf("the types are %s, %v", types, err)
+	}
+	var want strings.Builder
+	for i, value := range v {
+		fmt.Fprintf(&want, `{"key":"k%d","value":%s}`+"\n", i, value)
+	}
+	if got, err := decode(t, file, true); err != nil || got != want.String() {
+		t.Errorf("got %.500s, %v", got, err)
+	}
+}
+
+func TestRowThatDoesNotFitIsNamed(t *testing.T) {
+	defer func(n int) { groupBytes = n }(groupBytes)
+	groupBytes = 1
+	const first = `{"n":1,"total":1.50,"s":"x"}`
+	for second, want := range map[string]string{
+		`{"total":1.500,"n":2e3,"gone":null}`: "",
+		`{"total":"2.25"}`:                    "",
+		`{"total":1.505}`:                     "total=decimal:3",
+		`{"total":1e36}`:                      "total=json",
+		`{"total":1e999999999}`:               "total=json",
+		`{"n":0.5}`:                           "n=decimal:1",
+		`{"n":9223372036854775808}`:           "n=decimal:0",
+		`{"s":1}`:                             "s=json",
+		`{"s":"\ud800"}`:                      "s=json",
+		`{"late":true}`:                       "late=boolean",
+		`{"n":1,"n":2}`:                       "twice",
+		`{"ebb_key":1}`:                       "no column can have",
+		`12`:                                  "not a JSON object",
+		`{"n":1`:                              "not a JSON object",
+		"{\"s\":\"\xff\"}":                    "not a JSON object",
+	} {
+		file, _, err := export(values{first, second})
+		misfit, _ := errors.AsType[*MisfitError](err)
+		if want == "" && err != nil || want != "" && (misfit == nil || string(misfit.Key) != "k1" || !strings.Contains(err.Error(), want)) {
+			t.Errorf("%s gives %v, want %q", second, err, want)
+		}
+		if _, err := decode(t, file, true); (err == nil) != (want == "") {
+			t.Errorf("reading the export of %s gives %v", second, err)
+		}
+		if name, typed, advised := strings.Cut(want, "="); advised {
+			stated, _ := ParseType(typed)
+			if _, _, err := export(values{first, second}, Column{name, stated}); err != nil {
+				t.Errorf("%s with the advice %s: %v", second, want, err)
+			}
+		}
+	}
+}
+
+func TestFileOfDuckDB(t *testing.T) {
+	file, err := os.ReadFile("testdata/duckdb.parquet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const want = `{"id":1,"small":-0.05,"medium":1234567890.12,"large":-12345678901234567890.1234,"f":0.1,"unsigned":18446744073709551615,"s":"é\"","nothing":null,` +
+		`"paid":true,"lines":{"a":[1.50]},"u":"2548a16f-0f3b-46cc-a26f-0618874fe0f4","due":"1969-12-31","t":"12:01:02.5",` +
+		`"wall":"2027-01-10T14:02:00.25","instant":"2027-01-10T13:02:00Z"}` + "\n"
+	if got, err := decode(t, file, false); err != nil || got != want {
+		t.Errorf("got %s%v", got, err)
+	}
+	if _, err := decode(t, file, true); !strings.Contains(fmt.Sprint(err), "--key") {
+		t.Errorf("without a key: %v", err)
+	}
+	for cut := range file {
+		if _, err := decode(t, file[:cut], false); !errors.As(err, new(*bulk.InputError)) {
+			t.Fatalf("cut at %d: %v", cut, err)
+		}
+	}
+}
+
+func TestExportOfNoRows(t *testing.T) {
+	file, _, err := export(nil)
+	if got, readErr := decode(t, file, true); err != nil || readErr != nil || got != bulk.NoRows || !IsParquet(bytes.NewReader(file)) {
+		t.Errorf("got %q, %v, %v", got, err, readErr)
+	}
+}

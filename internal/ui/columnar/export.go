@@ -1,0 +1,204 @@
+package columnar
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"unicode/utf8"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/document"
+	"github.com/ebbkv/ebb/internal/base/inorder"
+	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/ui/bulk"
+)
+
+// groupBytes is how much of the rows makes one row group. The first group decides the columns. It is a variable for tests.
+var groupBytes = 8 << 20
+
+// MisfitError names a row that the columns cannot hold.
+type MisfitError struct {
+	Key []byte
+	Err error
+}
+
+func (e *MisfitError) Error() string { return fmt.Sprintf("%s: %v", text.Short(e.Key, 200), e.Err) }
+
+var errNotDocument = errors.New("its value is not a JSON object, so it has no columns; export such keys as jsonl or csv")
+
+// Export writes a snapshot, adding to count as it goes. The columns are those stated and those of the first rows, which it tells to note.
+// If it fails, the output has no footer, and no program reads it.
+func Export(w io.Writer, snapshot bulk.Snapshot, stated []Column, note func(string), count *atomic.Int64) error {
+	e := exporter{out: w, snapshot: snapshot, stated: stated, note: note}
+	for g, err := range inorder.Map(e.groups(), e.fill) {
+		if err = cmp.Or(err, g.err); err != nil {
+			return err
+		}
+		rows, err := g.writer.Commit()
+		if err != nil {
+			return err
+		}
+		count.Add(rows)
+	}
+	if e.file == nil {
+		if err := e.begin(nil); err != nil {
+			return err
+		}
+	}
+	return e.file.Close()
+}
+
+type exporter struct {
+	out      io.Writer
+	snapshot bulk.Snapshot
+	stated   []Column
+	note     func(string)
+
+	// These are set before the first group is filled.
+	columns []Column
+	place   map[string]int
+	file    *parquet.GenericWriter[any]
+}
+
+type group struct {
+	rows   []client.Row
+	writer *parquet.ConcurrentRowGroupWriter
+	err    error
+}
+
+func (e *exporter) groups() iter.Seq2[group, error] {
+	return func(yield func(group, error) bool) {
+		for rows, err := range inorder.Batches(e.snapshot.All(), groupBytes, bulk.RowSize) {
+			if err == nil && e.file == nil {
+				err = e.begin(rows)
+			}
+			if err != nil {
+				yield(group{}, err)
+				return
+			}
+			if !yield(group{rows: rows, writer: e.file.BeginRowGroup()}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// begin chooses the columns.
+func (e *exporter) begin(first []client.Row) error {
+	e.place = map[string]int{}
+	column := func(name string) *Column {
+		if _, known := e.place[name]; !known {
+			e.place[name], e.columns = len(e.columns), append(e.columns, Column{Name: name})
+		}
+		return &e.columns[e.place[name]]
+	}
+	for _, row := range first {
+		if err := eachField(row.Value, func(name, value []byte) error {
+			if len(e.columns) > mostColumns {
+				return fmt.Errorf("the documents so far have over %d different fields; export them as jsonl", mostColumns)
+			}
+			c := column(string(name))
+			c.Type = c.Type.widened(value)
+			return nil
+		}); err != nil {
+			return &MisfitError{row.Key, err}
+		}
+	}
+	for _, c := range e.stated {
+		*column(c.Name) = c
+	}
+	var chosen []string
+	for i := range e.columns {
+		c := &e.columns[i]
+		if c.Type = cmp.Or(c.Type, Type{kind: str}); !slices.Contains(e.stated, *c) {
+			chosen = append(chosen, fmt.Sprintf("%s=%s", text.Value(c.Name), c.Type))
+		}
+	}
+	if len(chosen) > 0 {
+		e.note("The first rows give these types, which --type changes: " + strings.Join(chosen, " "))
+	}
+	e.file = parquet.NewGenericWriter[any](e.out, schemaOf(e.columns), parquet.Compression(&parquet.Snappy), parquet.KeyValueMetadata("ebb_as_of", e.snapshot.At().String()))
+	return nil
+}
+
+func eachField(object []byte, visit func(name, value []byte) error) (err error) {
+	if object = document.Trim(object); len(object) == 0 || object[0] != '{' || !utf8.Valid(object) || !document.Split(object, func(quoted, value []byte) {
+		if name, exact := document.Unquote(quoted); !exact || len(name) == 0 || string(name) == KeyColumn {
+			err = fmt.Errorf("no column can have the name of its field %.80s; export it as jsonl", quoted)
+		} else if err == nil {
+			err = visit(name, value)
+		}
+	}) {
+		return errNotDocument
+	}
+	return err
+}
+
+func (e *exporter) fill(g group) group {
+	const batch = 256
+	width := 1 + len(e.columns)
+	values, rows := make([]parquet.Value, batch*width), make([]parquet.Row, batch)
+	seen := make([]bool, len(e.columns))
+	for some := range slices.Chunk(g.rows, batch) {
+		for i, row := range some {
+			rows[i] = values[i*width : (i+1)*width]
+			if err := e.convert(rows[i], seen, row); err != nil {
+				return group{err: &MisfitError{row.Key, err}}
+			}
+		}
+		if _, err := g.writer.WriteRows(rows[:len(some)]); err != nil {
+			return group{err: err}
+		}
+	}
+	return group{writer: g.writer, err: g.writer.Flush()}
+}
+
+func (e *exporter) convert(out parquet.Row, seen []bool, row client.Row) error {
+	if !utf8.Valid(row.Key) {
+		return errors.New("its key is not text; export it as jsonl or csv")
+	}
+	out[0] = parquet.ByteArrayValue(row.Key)
+	for i := range e.columns {
+		out[i+1], seen[i] = parquet.NullValue().Level(0, 0, i+1), false
+	}
+	return eachField(row.Value, func(name, value []byte) error {
+		i, known := e.place[string(name)]
+		switch {
+		case known && seen[i]:
+			return fmt.Errorf("it has the field %q twice", name)
+		case value[0] == 'n':
+		case !known:
+			return fmt.Errorf("it has the field %q, and the first rows do not; add %s", name, typeFlag(name, Type{}.widened(value)))
+		default:
+			v, fits := e.columns[i].Type.value(value)
+			if !fits {
+				return fmt.Errorf("its %q is %s, which the type %s cannot hold; correct it, or add %s",
+					name, text.Short(value, 60), e.columns[i].Type, typeFlag(name, e.columns[i].Type.instead(value)))
+			}
+			out[i+1] = v.Level(0, 1, i+1)
+		}
+		if known {
+			seen[i] = true
+		}
+		return nil
+	})
+}
+
+// instead returns a type to advise for a value that does not fit.
+func (t Type) instead(value []byte) Type {
+	if wider := t.widened(value); wider != t {
+		return wider
+	}
+	return Type{kind: json}
+}
+
+func typeFlag(name []byte, t Type) string {
+	return text.Command("--type", fmt.Sprintf("%s=%s", name, t))
+}
