@@ -67,7 +67,7 @@ func TestUsageErrorsSayWhatToType(t *testing.T) {
 		"ebb completion":                                "bash",
 		"ebb pin INC-88":                                "add",
 		"ebb import missing.csv":                        "missing.csv",
-		"ebb export --all --format xml":                 "jsonl or csv",
+		"ebb export --all --format xml":                 "jsonl, csv, parquet",
 	} {
 		s.exits(2, "%s", line).says(phrase).prints("")
 	}

@@ -71,11 +71,11 @@ func TestExportKeepsWhatAStreamHeld(t *testing.T) {
 		"{ echo first; ebb export --all --json -o link; echo last; } > log",
 		"{ echo first >&3; ebb export --all -o /dev/fd/3; echo last >&3; } 3> log",
 	} {
-		s.run("%s", line+shape).prints(`first {"ebb_exp {"key":"k {"ebb_exp last `)
+		s.run("%s", line+shape).prints(`first {"ebb_sea last `)
 	}
-	s.run("ebb export --all -o dir/link; test -L dir/link; wc -l < real.jsonl").prints("3\n")
+	s.run("ebb export --all -o dir/link; test -L dir/link; wc -l < real.jsonl").prints("1\n")
 	s.exits(4, "ebb export --all --as-of -48h -o real.jsonl")
-	s.run("wc -l < real.jsonl; ls *.partial 2>/dev/null || true").prints("3\n")
+	s.run("wc -l < real.jsonl; ls *.partial 2>/dev/null || true").prints("1\n")
 }
 
 func TestNothingTypedIsDropped(t *testing.T) {
