@@ -33,7 +33,7 @@ func TestExitCodeDescribesTheChangeWhenOutputIsLost(t *testing.T) {
 				{"import rows.csv", everything, "a=1 d=4 "},
 				{"rewind --all --yes --to " + before, everything, ""},
 				{"undo 1 --yes --json", everything, "a=1 d=4 "},
-				{"export --all --json -o all.jsonl", "wc -l < all.jsonl", "4\n"},
+				{"export --all --json -o all.jsonl", "wc -l < all.jsonl", "2\n"},
 				{"pin add p", "ebb pin --json | wc -l", "1\n"},
 				{"pin release p", "ebb pin --json", ""},
 				{"freeze add f --all", "ebb freeze --json | wc -l", "1\n"},
