@@ -3,11 +3,13 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"strconv"
@@ -19,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
 )
@@ -128,6 +131,39 @@ func usageOf(cluster *devcluster.Cluster) (seconds, peak float64) {
 	return seconds, peak
 }
 
+// metricsOf adds up the nodes' metrics, by name and labels.
+func metricsOf(cluster *devcluster.Cluster) map[string]float64 {
+	sums := map[string]float64{}
+	for _, address := range cluster.Endpoints() {
+		resp, err := http.Get("http://" + address + "/metrics")
+		if err != nil {
+			continue
+		}
+		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+			name, value, _ := strings.Cut(lines.Text(), " ")
+			n, _ := strconv.ParseFloat(value, 64)
+			sums[name] += n
+		}
+		resp.Body.Close()
+	}
+	return sums
+}
+
+// whereTimeWent gives the seconds that each class of background work took, the collections of garbage, and the share of slow turns and syncs.
+func whereTimeWent(before, after map[string]float64) (line string) {
+	grown := func(name string) float64 { return after[name] - before[name] }
+	for c := range budget.Classes {
+		if seconds := grown(fmt.Sprintf("ebb_budget_spent_seconds_total{class=%q}", c)); seconds >= 0.5 {
+			line += fmt.Sprintf(" %s %.0f", c, seconds)
+		}
+	}
+	over2ms := func(histogram string) float64 {
+		return 100 - 100*grown(histogram+`_bucket{le="0.002"}`)/grown(histogram+"_count")
+	}
+	return line + fmt.Sprintf("; %.0f GCs; over 2 ms: %.1f%% of turns, %.1f%% of syncs",
+		grown("go_gc_duration_seconds_count"), over2ms("ebb_loop_delay_seconds"), over2ms("ebb_log_sync_seconds"))
+}
+
 // BenchmarkFix reverts one field of invoices that have all been edited since, beside other requests. Run it with -benchtime 1x.
 // In "field", a script has blanked the field 200 invoices at a time, and --field is given. In "whole" it is not, so those transactions go whole.
 // In "across", each bad transaction has one invoice, and adds to a balance in another range.
@@ -168,9 +204,11 @@ func benchmarkFix(b *testing.B, kind string) {
 		others.take()
 		began := time.Now()
 		before, _ := usageOf(cluster)
+		counted := metricsOf(cluster)
 		f()
 		after, _ := usageOf(cluster)
 		gets, updates := others.take()
+		fmt.Printf("%s: %.1f s, %.0f cpu-s, p99 %.1f and %.1f ms;%s\n", name, time.Since(began).Seconds(), after-before, gets, updates, whereTimeWent(counted, metricsOf(cluster)))
 		for unit, value := range map[string]float64{"s": time.Since(began).Seconds(), "cpu-s": after - before, "get-p99-ms": gets, "update-p99-ms": updates} {
 			b.ReportMetric(value, name+"-"+unit)
 		}
