@@ -58,6 +58,11 @@ func TestRunningRestoreHoldsItsBackups(t *testing.T) {
 		}
 		expiry.Go(func() {
 			r.await(10*time.Second, func(req *pb.Request) bool { return req.GetStartRewind() != nil })
+			r.releaseBackups() // the client's own hold, which finding the backup has taken
+			r.await(10*time.Second, func(req *pb.Request) bool { return req.GetFixWork().GetStage() != nil })
+			if hold := r.backupHold(); hold == nil || hold.From != job.of.at {
+				r.fail(liveRestoreRule, "a running restore of %d has the hold %+v", job.of.at, hold)
+			}
 			r.expireBackups()
 			expired = true
 		})
@@ -66,6 +71,9 @@ func TestRunningRestoreHoldsItsBackups(t *testing.T) {
 		}
 		expiry.Wait()
 		r.network.Divert = nil
+		if hold := r.backupHold(); hold != nil && hold.Reader != "a recent read" {
+			r.fail(liveRestoreRule, "a finished restore has left the hold %+v", hold)
+		}
 	})
 }
 

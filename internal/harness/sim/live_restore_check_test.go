@@ -3,10 +3,12 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -34,6 +36,41 @@ func (r *restorers) checkAnswer(job *liveRestore) {
 	}
 }
 
+// checkErasedAreNamed requires that a preview names the keys of its spans that were erased before it began, and shows none of them.
+// It may name no key that nobody asked to erase.
+func (r *restorers) checkErasedAreNamed(p *client.FixPreview, hidden []*pb.Span) {
+	var warning string
+	if i := slices.IndexFunc(p.Warnings, func(w client.Warning) bool { return w.Kind == client.ErasedKeys }); i >= 0 {
+		warning = p.Warnings[i].Message
+	}
+	spans := keySet(p.Plan.Spans)
+	must, may := keys.Common(hidden, spans), keys.Common(keySet(r.asked), spans)
+	if len(must) > 0 && !strings.Contains(warning, keys.Format(must[0])) && !strings.Contains(warning, keys.Format(may[0])) || len(may) == 0 && warning != "" {
+		r.fail(liveRestoreRule, "%v had been erased, and a preview of %v warns %q", hidden, spans, warning)
+	}
+	for _, c := range p.Samples {
+		if keys.Has(hidden, c.Key) {
+			r.fail(liveRestoreRule, "%q had been erased, and a preview shows %+v", c.Key, c)
+		}
+	}
+	r.counts["previews of erased keys"] += min(len(must), 1)
+}
+
+// checkAudited requires one entry for a restore's start, which names its backup, and one for its commit if it has one.
+func (r *restorers) checkAudited(log []client.AuditEntry, job client.Rewind, asked *liveRestore) {
+	var started, committed int
+	for _, e := range log {
+		if e.Action == "fix started" && e.Reason == job.Reason && strings.Contains(e.Details, "restore from") && strings.Contains(e.Details, hlc.Format(int64(asked.of.at))) {
+			started++
+		} else if e.Action == "fix committed" && strings.HasPrefix(e.Details, fmt.Sprintf("fix %d:", job.ID)) {
+			committed++
+		}
+	}
+	if started != 1 || committed != min(int(job.At), 1) {
+		r.fail(liveRestoreRule, "the audit log has %d starts and %d commits of %+v: %+v", started, committed, job, log)
+	}
+}
+
 // checkEqual requires that some spans were, as of a timestamp, as in an earlier scan. Erased keys can no longer be compared.
 func (r *restorers) checkEqual(what string, spans []client.Span, at client.Timestamp, want scanned) {
 	got, compared := r.mustScan(at), keys.Subtract(keySet(spans), keySet(r.asked))
@@ -58,7 +95,7 @@ func (r *restorers) readHistory(from, until client.Timestamp) {
 	}
 }
 
-// checkAll holds every restore that the cluster lists to the keys' history, whatever its caller was told.
+// checkAll holds every restore that the cluster lists to the keys' history and to the audit log, whatever its caller was told.
 func (r *restorers) checkAll() {
 	r.readHistory(r.times[0], client.AsOfNow)
 	var jobs []client.Rewind
@@ -66,10 +103,16 @@ func (r *restorers) checkAll() {
 		jobs, err = collect(r.admin.client.Rewinds(context.Background()))
 		return err
 	})
+	var log []client.AuditEntry
+	r.eventually("the audit log", func() (err error) {
+		log, err = collect(r.admin.client.AuditLog(context.Background(), client.AuditOptions{Action: "fix"}))
+		return err
+	})
 	for _, job := range jobs {
 		if job.Fix == nil {
 			continue
 		}
+		r.checkAudited(log, job, r.restores[job.Reason])
 		var written []string
 		for _, key := range r.keys {
 			for _, v := range r.history[key] {

@@ -40,8 +40,8 @@ type restorers struct {
 	history  map[string][]client.Version
 	// swept has the tenants that have been deleted whole, which leaves an absent key no version.
 	swept map[string]bool
-	// asked has the spans whose erasure was asked for.
-	asked []client.Span
+	// asked has the spans whose erasure was asked for, and hidden those for which it has returned.
+	asked, hidden []client.Span
 }
 
 func TestLiveRestoresInAStorm(t *testing.T) {
@@ -222,7 +222,9 @@ func (r *restorers) anyTenant() client.Span {
 
 func (r *restorers) erase(a *actor, span client.Span) {
 	r.asked = append(r.asked, span)
-	_, _ = a.client.Erase(context.Background(), []client.Span{span}, "asked")
+	if _, err := a.client.Erase(context.Background(), []client.Span{span}, "asked"); err == nil {
+		r.hidden = append(r.hidden, span)
+	}
 }
 
 func (r *restorers) scan(a *actor, at client.Timestamp) (scanned, error) {
@@ -276,12 +278,13 @@ func (r *restorers) preview(job *liveRestore) error {
 }
 
 func (r *restorers) try(ctx context.Context, a *actor, job *liveRestore) {
-	plan := job.plan
+	plan, hidden := job.plan, keySet(r.hidden)
 	if a.sending, job.err = nil, nil; r.world.OneIn(3) {
 		var p *client.FixPreview
 		if p, job.err = a.client.Fixes().Preview(ctx, plan); job.err == nil {
 			defer p.Close()
 			plan = p.Plan
+			r.checkErasedAreNamed(p, hidden)
 		}
 	}
 	if job.err == nil {
