@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 
@@ -113,7 +115,7 @@ func (r Recovery) unconfirmed(v *pb.KeyVersion, stranded bool) bool {
 //
 // It adds up the commits of one transaction. A survivor that was a deposed leader may have a part of one try, and the sound ranges the rest of the next.
 func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stranded map[sender][]Span) (cuts []*CutTransaction, _ error) {
-	t, bySender := new(CutTransaction), map[sender]*CutTransaction{}
+	t, bySender, fixed := new(CutTransaction), map[sender]*CutTransaction{}, partsOfFixes{}
 	for event, err := range c.survivingCommits(ctx, r, opts.From) {
 		if err != nil {
 			return nil, err
@@ -123,7 +125,7 @@ func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stra
 		}
 		for _, v := range event.Writes {
 			t.Unconfirmed = t.Unconfirmed || r.unconfirmed(v, stranded[sender{v.Client, v.Sequence}] != nil)
-			if v.Alone {
+			if fixed.note(v); v.Alone {
 				notePartOfBatch(stranded, v)
 			}
 		}
@@ -152,7 +154,37 @@ func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stra
 		}
 		t = new(CutTransaction)
 	}
+	cuts = slices.AppendSeq(cuts, maps.Values(fixed))
+	slices.SortStableFunc(cuts, func(a, b *CutTransaction) int {
+		if order := cmp.Compare(a.At, b.At); order != 0 || pb.FixOfTag(a.Tag) == 0 {
+			return order
+		}
+		return bytes.Compare(a.Keys[0], b.Keys[0])
+	})
 	return cuts, nil
+}
+
+// partsOfFixes has the transactions of fixes that lack writes so far. All of a fix's share one commit, so only their links tell them apart.
+type partsOfFixes map[TransactionID]*CutTransaction
+
+func (p partsOfFixes) note(v *pb.KeyVersion) {
+	for rest := v.Links; len(rest) > 0; {
+		var l chain.Link
+		if l, rest = chain.CutLink(rest); l.Count <= 1 {
+			continue
+		}
+		id := transactionID(v.At, chain.TxnOf(v.At, v.Client, l.Unit))
+		t := p[id]
+		if t == nil {
+			t = &CutTransaction{ID: id, At: Timestamp(v.At), Tag: strings.Clone(v.Tag), User: strings.Clone(v.User), Total: uint64(l.Count)}
+			p[id] = t
+		}
+		if t.Kept++; t.Kept == t.Total {
+			delete(p, id)
+		} else if len(t.Keys) < mostCutKeys {
+			t.Keys = append(t.Keys, bytes.Clone(v.Key))
+		}
+	}
 }
 
 // notePartOfBatch removes from stranded only the part that has a write. A batch's versions do not count each other, so they cannot show that it is whole.

@@ -165,7 +165,7 @@ func (a *app) printRecovery(r client.Recovery) error {
 		a.printf("The nodes that remain may have missed a revocation, so only root's token works until you have checked the users: %s", a.command("ranges", "confirm", "users"))
 	}
 	for _, id := range r.MissedRewinds {
-		a.printf("Rewind %d committed after that time, so those keys may lack it. Check them, and repeat it there if need be.", id)
+		a.printf("Rewind or fix %d committed after that time, so those keys may lack it. Check them, and repeat it there if need be.", id)
 	}
 	for _, id := range r.FoundRewinds {
 		a.printf("Rewind %d had committed, though the meta range had lost that. It now reaches every range.", id)

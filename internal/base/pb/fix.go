@@ -10,6 +10,9 @@ import (
 // FixTagPrefix and a job's id make the tag of a fix's writes.
 const FixTagPrefix = "fix:"
 
+// FixClient and the job's id stand for the request that made a fix's versions.
+const FixClient = 0xebb0_f1c5_0000_0000
+
 // FixTag returns the tag of a fix's writes.
 func FixTag(job uint64) string { return FixTagPrefix + strconv.FormatUint(job, 10) }
 

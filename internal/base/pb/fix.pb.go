@@ -1102,7 +1102,7 @@ type KeyChange struct {
 	// What the key holds, unless it is text. An absent key holds 0.
 	Number int64 `protobuf:"zigzag64,4,opt,name=number,proto3" json:"number,omitempty"`
 	Text   bool  `protobuf:"varint,5,opt,name=text,proto3" json:"text,omitempty"`
-	// The mvcc.Link units of other fixes' versions, and of the asking fix's own.
+	// The chain.Link units of other fixes' versions, and of the asking fix's own.
 	Units    []uint64 `protobuf:"fixed64,6,rep,packed,name=units,proto3" json:"units,omitempty"`
 	OwnUnits []uint64 `protobuf:"fixed64,7,rep,packed,name=own_units,json=ownUnits,proto3" json:"own_units,omitempty"`
 	// For a span, which starts at key.

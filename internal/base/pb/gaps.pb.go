@@ -200,11 +200,13 @@ func (x *CheckNoTrace) GetUntil() int64 {
 
 // RewindCommit shows that an attempt of a rewind has committed, even if the meta range has lost its decision.
 type RewindCommit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	To            int64                  `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint64                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	At      int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	To      int64                  `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	// The job is a fix, which none is below cluster version 6.
+	Fix           bool `protobuf:"varint,5,opt,name=fix,proto3" json:"fix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +267,13 @@ func (x *RewindCommit) GetTo() int64 {
 		return x.To
 	}
 	return 0
+}
+
+func (x *RewindCommit) GetFix() bool {
+	if x != nil {
+		return x.Fix
+	}
+	return false
 }
 
 type RewindCommits struct {
@@ -328,12 +337,13 @@ const file_gaps_proto_rawDesc = "" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05trace\x18\x02 \x01(\fR\x05trace\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x03R\x05after\x12\x14\n" +
-	"\x05until\x18\x04 \x01(\x03R\x05until\"Z\n" +
+	"\x05until\x18\x04 \x01(\x03R\x05until\"l\n" +
 	"\fRewindCommit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x0e\n" +
-	"\x02to\x18\x04 \x01(\x03R\x02to\"?\n" +
+	"\x02to\x18\x04 \x01(\x03R\x02to\x12\x10\n" +
+	"\x03fix\x18\x05 \x01(\bR\x03fix\"?\n" +
 	"\rRewindCommits\x12.\n" +
 	"\acommits\x18\x01 \x03(\v2\x14.ebb.v1.RewindCommitR\acommitsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 

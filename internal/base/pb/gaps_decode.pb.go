@@ -72,6 +72,8 @@ func (m *RewindCommit) decode(data []byte, borrow bool) error {
 			m.At = int64(d.varint())
 		case 4:
 			m.To = int64(d.varint())
+		case 5:
+			m.Fix = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -98,6 +98,7 @@ func (m *RewindCommit) CloneVT() *RewindCommit {
 	r.Attempt = m.Attempt
 	r.At = m.At
 	r.To = m.To
+	r.Fix = m.Fix
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -322,6 +323,16 @@ func (m *RewindCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Fix {
+		i--
+		if m.Fix {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.To != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.To))
 		i--
@@ -469,6 +480,9 @@ func (m *RewindCommit) SizeVT() (n int) {
 	}
 	if m.To != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.To))
+	}
+	if m.Fix {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

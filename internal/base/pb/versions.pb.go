@@ -480,7 +480,7 @@ type KeyVersion struct {
 	// In a copy, the key's history begins with this version, so it lacks switched. If an earlier copy has it too, keep that one.
 	Base     bool   `protobuf:"varint,20,opt,name=base,proto3" json:"base,omitempty"`
 	Premises []byte `protobuf:"bytes,400,opt,name=premises,proto3" json:"premises,omitempty"`
-	// Only a copy has it.
+	// Only a copy has it, and a listing across gaps.
 	Links         []byte `protobuf:"bytes,21,opt,name=links,proto3" json:"links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

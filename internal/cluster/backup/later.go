@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // A restore that keeps what was written after the damage must know which keys have changed since. The ranges have forgotten any
@@ -150,7 +150,7 @@ func (p *rowPage) addDeleted(file *pb.Span, pieces []*pb.DeletedSpan) {
 
 // writingOf copies from a block, whose memory is used again.
 func writingOf(v *pb.KeyVersion) *pb.Writing {
-	w := &pb.Writing{At: v.At, Tag: strings.Clone(v.Tag), User: strings.Clone(v.User), Shared: mvcc.ManyLinks(v.Links)}
+	w := &pb.Writing{At: v.At, Tag: strings.Clone(v.Tag), User: strings.Clone(v.User), Shared: chain.ManyLinks(v.Links)}
 	if !v.Base { // that does not say what it switched, and so passes for a write
 		w.RewoundTo, w.Switched = v.RewoundTo, slices.Clone(v.Switched)
 	}

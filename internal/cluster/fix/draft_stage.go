@@ -5,7 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // A key gets one version, however many of a draft's transactions write it. So those that share a key which one of them puts are
@@ -99,7 +99,7 @@ func (d *draftPlan) sumOf(k *draftKey) *sum {
 	if s := d.sums[k]; s != nil {
 		return s
 	}
-	var links []mvcc.Link
+	var links []chain.Link
 	var others []byte
 	s, index, adds := new(sum), map[int]int{}, !d.puts(k)
 	for _, w := range k.writers {
@@ -108,10 +108,10 @@ func (d *draftPlan) sumOf(k *draftKey) *sum {
 		}
 		unit := d.unit[w.txn]
 		if _, known := index[unit]; !known {
-			index[unit], links = len(links), append(links, mvcc.Link{Unit: d.txns[unit].id, Count: d.count[unit]})
+			index[unit], links = len(links), append(links, chain.Link{Unit: d.txns[unit].id, Count: d.count[unit]})
 		}
 		if unit != w.txn {
-			others = mvcc.AppendLink(others, mvcc.Link{Unit: d.txns[w.txn].id})
+			others = chain.AppendLink(others, chain.Link{Unit: d.txns[w.txn].id})
 		}
 		if adds {
 			var fits bool

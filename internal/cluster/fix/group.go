@@ -8,7 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // group is one transaction of a fix: the chosen transactions that go together, and their keys.
@@ -113,8 +113,8 @@ func wires(groups []*group) []*pb.FixGroup {
 // unitOf names a group, by its least member.
 func unitOf(g *pb.FixGroup) uint64 { return keys.TransactionSet(g.Transactions).Hash(0) }
 
-func linkOf(g *pb.FixGroup, amount int64) mvcc.Link {
-	return mvcc.Link{Unit: unitOf(g), Count: g.Count, Amount: amount}
+func linkOf(g *pb.FixGroup, amount int64) chain.Link {
+	return chain.Link{Unit: unitOf(g), Count: g.Count, Amount: amount}
 }
 
 // write is one of a group's, without its value. A coordinator may hold millions, so pb.FixGroup.Writes packs them in order:

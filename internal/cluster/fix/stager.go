@@ -12,12 +12,8 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
-const (
-	// fixClient and the job's id stand for the request that made a fix's versions.
-	fixClient = 0xebb0_f1c5_0000_0000
-	// A stager sends to so many ranges at once, and has so many pieces in flight at each.
-	rangesAtOnce, piecesAtOnce = 64, 2
-)
+// A stager sends to so many ranges at once, and has so many pieces in flight at each.
+const rangesAtOnce, piecesAtOnce = 64, 2
 
 // stager gathers a round's versions, and has their ranges log them. Within a round a key must get only one, since
 // a late copy of a piece may follow any other of its round. A nil stager, as a preview has, does nothing.
@@ -42,7 +38,7 @@ func (e *Env) newStager(stage *pb.Stage, user string) *stager {
 		return nil
 	}
 	// To all but a rewind, a fix is one batch.
-	return &stager{Env: e, stage: stage, by: mvcc.Stored{Tag: pb.FixTag(stage.Job), User: user, Client: fixClient, Sequence: stage.Job, Alone: true, Count: 1}}
+	return &stager{Env: e, stage: stage, by: mvcc.Stored{Tag: pb.FixTag(stage.Job), User: user, Client: pb.FixClient, Sequence: stage.Job, Alone: true, Count: 1}}
 }
 
 // add keeps the key until the next flush.
@@ -70,8 +66,8 @@ type sum struct {
 	size uint64
 }
 
-func (s *sum) add(l mvcc.Link) {
-	s.links, s.amount = mvcc.AppendLink(s.links, l), s.amount+l.Amount
+func (s *sum) add(l chain.Link) {
+	s.links, s.amount = chain.AppendLink(s.links, l), s.amount+l.Amount
 	s.size += min(chain.Size(l.Amount), 1<<63-s.size)
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/route"
-	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 const (
@@ -143,7 +143,7 @@ func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*group) {
 		var links []byte
 		if again || shared(g.keys[0].FixKey) {
 			wire := g.wire()
-			links, w.result.Groups = mvcc.AppendLink(nil, linkOf(wire, 0)), append(w.result.Groups, wire)
+			links, w.result.Groups = chain.AppendLink(nil, linkOf(wire, 0)), append(w.result.Groups, wire)
 		}
 		for _, k := range g.keys {
 			if k.put {
@@ -216,7 +216,7 @@ func (w *worker) refresh(ctx context.Context) error {
 		return err
 	}
 	for _, g := range w.Groups {
-		links := mvcc.AppendLink(nil, linkOf(g, 0))
+		links := chain.AppendLink(nil, linkOf(g, 0))
 		for write := range writesOf(g) {
 			i, found := slices.BinarySearchFunc(read, write.key, func(k *pb.FixKey, key []byte) int { return bytes.Compare(k.Key, key) })
 			if !found || !asPlanned(read[i], write) {

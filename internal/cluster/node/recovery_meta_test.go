@@ -159,6 +159,11 @@ func TestRecoveryFindsARewindThatItsRangeHasForgotten(t *testing.T) {
 		lost := l.starveMeta()
 		key := l.soundRanges(c, lost)[0]
 		var ids []uint64
+		plan := client.FixPlan{Spans: []client.Span{client.Key([]byte(key))}, Filter: client.Filter{Untagged: true}, Revert: new(client.Revert), NoCounters: true}
+		plan.To = l.put(c, key, "bad") - 1
+		fix, err := c.Fixes().Run(ctx, plan)
+		l.must(err)
+		ids = append(ids, fix.ID)
 		for range 20 {
 			ids = append(ids, l.rewind(c, client.RewindPlan{Spans: []client.Span{client.Key([]byte(key))}, To: l.put(c, key, "bad") - 1}).ID)
 		}

@@ -74,6 +74,53 @@ func TestUndoOfARepeatedRepairBringsBackNoHalf(t *testing.T) {
 	})
 }
 
+func TestFixThatARecoveryHasCutIsListedAndTakesNoAddBackTwice(t *testing.T) {
+	reverseAnAddAcrossALoss(t, false)
+}
+
+func TestFixWhoseRecordIsLostTakesNoAddBackTwice(t *testing.T) { reverseAnAddAcrossALoss(t, true) }
+
+// reverseAnAddAcrossALoss has a survivor miss a fix that reverses an add in a sound range. That is the meta range's survivor, or else the document's.
+func reverseAnAddAcrossALoss(t *testing.T, losesRecord bool) {
+	inLab(t, func(l *lab) {
+		c, dead, key := l.atRest()
+		lost := dead.Voters[:2]
+		if losesRecord {
+			lost = l.starveMeta()
+		}
+		balance := l.soundRanges(c, lost)[0] + "/balance"
+		if losesRecord {
+			key = balance + "/invoice"
+			l.put(c, key, "good")
+		}
+		done, err := c.Txn(ctx, client.Txn{Tag: "bad", Then: []client.Write{client.Put([]byte(key), []byte("bad")), client.Add([]byte(balance), 5)}})
+		l.must(err)
+		plan := client.FixPlan{Spans: everything, To: done.At - 1, Filter: client.Filter{Tags: []string{"bad"}}, Revert: new(client.Revert), NoCounters: true}
+		if l.driver.Sleep(time.Second); !losesRecord {
+			l.starve(dead.Voters[2])
+		}
+		fix, err := c.Fixes().Run(ctx, plan)
+		l.must(err)
+		l.stop(l.machinesOf(lost)...)
+		l.network.Divert = nil
+		r := l.recover(c, client.RecoverOptions{Lost: lost, AllowEmpty: true})
+
+		if losesRecord {
+			_, err = c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key([]byte(balance))}, To: plan.To, Filter: plan.Filter, Dependents: client.CutTransactions, NotCounters: everything})
+		} else {
+			cuts := l.cuts(c, r)
+			l.check(len(cuts) == 1 && cuts[0].Tag == fix.Tag() && cuts[0].Kept == 1 && cuts[0].Total == 2 && string(cuts[0].Keys[0]) == balance, "the cuts are %+v", cuts)
+			_, err = c.Fixes().Run(ctx, plan)
+		}
+		l.expect(c, balance, "0")
+		l.refused(err, client.ErrRefused)
+		l.rewind(c, client.RewindPlan{Spans: []client.Span{client.Key([]byte(key)), client.Key([]byte(balance))}, To: plan.To,
+			Filter: client.Filter{Tags: []string{"bad", fix.Tag()}}, Dependents: client.CutTransactions, NotCounters: everything})
+		_, err = c.Get(ctx, []byte(balance))
+		l.refused(err, client.ErrNotFound)
+	})
+}
+
 func TestRepairAllowsForErasedKeysThatABackupLacked(t *testing.T) {
 	inLab(t, func(l *lab) {
 		c, dead, key := l.atRest()

@@ -38,7 +38,7 @@ func (r *run) prepareRewinds(ctx context.Context, p *plan) ([]uint64, error) {
 	return cancelled, err
 }
 
-// findForgottenRewinds records the rewinds that the meta range has lost, and that are too far back for their ranges to remember.
+// findForgottenRewinds records the rewinds and fixes that the meta range has lost, and that are too far back for their ranges to remember.
 // Their versions still name them.
 func (r *run) findForgottenRewinds(record *pb.Recovery, s *survey) error {
 	if record.Meta == nil {
@@ -69,15 +69,18 @@ func (r *run) noteRewindsIn(record *pb.Recovery, spans []*pb.Span, from, until i
 			return err
 		}
 		for _, v := range page.GetKeyVersions().GetVersions() {
-			digits, isRewind := strings.CutPrefix(v.Tag, pb.RewindTagPrefix)
-			if !isRewind {
+			id, isFix := pb.FixOfTag(v.Tag), true
+			if digits, isRewind := strings.CutPrefix(v.Tag, pb.RewindTagPrefix); isRewind {
+				if id, err = strconv.ParseUint(digits, 10, 64); err != nil {
+					return err
+				}
+				isFix = false
+			}
+			if id == 0 || seen[id] || isFix && v.Client != pb.FixClient { // before cluster version 6, anybody could use such a tag
 				continue
 			}
-			id, err := strconv.ParseUint(digits, 10, 64)
-			if err == nil && !seen[id] {
-				seen[id], err = true, r.Rewinds.NoteFound(r.ctx, &pb.RewindCommit{Job: id, At: v.At, To: v.RewoundTo}, record)
-			}
-			if err != nil {
+			seen[id] = true
+			if err := r.Rewinds.NoteFound(r.ctx, &pb.RewindCommit{Job: id, At: v.At, To: v.RewoundTo, Fix: isFix}, record); err != nil {
 				return err
 			}
 		}

@@ -15,6 +15,7 @@ import (
 
 const (
 	lostPlan = "its plan was lost with the meta range"
+	lostFix  = "it was a fix, and " + lostPlan
 	// skippedIDs keeps the id of a rewind that was lost without a trace from coming to mean another.
 	skippedIDs = 1000
 )
@@ -42,7 +43,7 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 		}
 	}
 	for _, seen := range from.Rewinds {
-		if jobs[seen.Job] = (&pb.Job{Id: seen.Job, To: seen.To, Requested: from.Recovery.At, Reason: lostPlan}); seen.At != 0 {
+		if jobs[seen.Job] = lostJob(seen, from.Recovery.At); seen.At != 0 {
 			commits[seen.Job] = seen
 		}
 	}
@@ -66,6 +67,23 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 	}
 	b.Tx.Put(lastIDKey, encodeID(last+skippedIDs))
 	return nil
+}
+
+// lostJob stands in for the record of a job that only the ranges know of.
+func lostJob(seen *pb.RewindCommit, requested int64) *pb.Job {
+	job := &pb.Job{Id: seen.Job, To: seen.To, Requested: requested, Reason: lostPlan}
+	if seen.Fix {
+		job.Reason = lostFix
+	}
+	return job
+}
+
+// assumeWorstOfLost makes a fix whose plan is lost pass for a revert of all writes before it. The record must not be stored again.
+func assumeWorstOfLost(job *pb.Job) {
+	if job.Reason == lostFix && job.SpanCount == 0 && job.At != 0 {
+		job.Spans, job.SpanCount, job.Rule = []*pb.Span{keys.All()}, 1, &pb.Rule{Filter: &pb.Filter{Until: job.At}}
+		job.Fix = &pb.Fix{Job: job.Id, At: job.At, Source: &pb.Fix_Revert{Revert: new(pb.FixRevert)}}
+	}
 }
 
 // mayMiss reports whether some keys that are about to be rebuilt may lack a job's commit.
@@ -95,12 +113,15 @@ func (j *Jobs) NoteFound(ctx context.Context, commit *pb.RewindCommit, r *pb.Rec
 	err := j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 		job, err := getJob(tx, commit.Job)
 		if pb.Is(err, pb.Code_NOT_FOUND) {
-			job = &pb.Job{Id: commit.Job, To: commit.To, Requested: commit.At, Reason: lostPlan}
+			job = lostJob(commit, commit.At)
 		} else if err != nil {
 			return err
 		}
 		// An earlier try may have got as far as the job's record.
-		if found = job.At == 0 || job.Reason == lostPlan || slices.Contains(r.CancelledRewinds, job.Id); job.At == 0 {
+		if found = job.At == 0 || job.Reason == lostPlan || job.Reason == lostFix || slices.Contains(r.CancelledRewinds, job.Id); job.At == 0 {
+			if job.Reason == lostPlan && commit.Fix { // only its pin was known
+				job.Reason = lostFix
+			}
 			settle(tx, job, commit, new(pb.Recovery))
 		}
 		return nil
@@ -112,13 +133,18 @@ func (j *Jobs) NoteFound(ctx context.Context, commit *pb.RewindCommit, r *pb.Rec
 	return err
 }
 
-// missed is repair.Env.Missed.
-func (j *Jobs) missed(ctx context.Context, at int64) (found []*pb.Job, _ error) {
+// missedIDs returns the jobs that some recovered keys may lack.
+func (j *Jobs) missedIDs(ctx context.Context) (ids []uint64, _ error) {
 	recoveries, err := j.cfg.Meta.Recoveries(ctx)
-	var ids []uint64
 	for _, r := range recoveries {
 		ids = append(ids, r.MissedRewinds...)
 	}
+	return ids, err
+}
+
+// missed is repair.Env.Missed.
+func (j *Jobs) missed(ctx context.Context, at int64) (found []*pb.Job, _ error) {
+	ids, err := j.missedIDs(ctx)
 	if len(ids) == 0 {
 		return nil, err
 	}

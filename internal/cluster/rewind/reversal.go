@@ -81,6 +81,9 @@ func reversesAdds(job *pb.Job) bool {
 	return revert != nil && len(revert.Fields) == 0 && !job.Rule.ByKey() && (undecided(job) || job.At != 0 && (job.FixAccount == nil || job.FixAccount.Adds > 0))
 }
 
+// mayBePartial reports whether a last-resort recovery may have lost a job's commit in some ranges, and so cut its transactions.
+func mayBePartial(job *pb.Job) bool { return job.At != 0 && job.Failure == pb.Code_UNKNOWN_OUTCOME }
+
 // canSwitch reports whether a job may have changed which adds count, or may yet.
 func canSwitch(job *pb.Job) bool {
 	return reversesAdds(job) || job.Fix == nil && (job.At != 0 || undecided(job))
@@ -106,7 +109,7 @@ func (r *reversal) take(job *pb.Job) {
 	if s.effect == 0 {
 		return
 	}
-	whole := job.At != 0 && job.Fix == nil && job.Account.GetKept()+job.Account.GetCut() == 0
+	whole := job.At != 0 && job.Fix == nil && !mayBePartial(job) && job.Account.GetKept()+job.Account.GetCut() == 0
 	switch r.everCut = r.everCut || s.cuts; {
 	case s.earlier:
 	case whole && r.isLatest(target):
@@ -139,10 +142,10 @@ func (r *reversal) stepOf(job *pb.Job) (s step, target *step) {
 		target = &r.steps[i]
 	}
 	// Where there is a cut, a job finds only part of a transaction to switch. A plain rewind can also go back to one.
-	s.cuts = r.leavesOut(job) || target != nil && target.cuts || r.cutBy != nil || r.everCut && (s.earlier || !job.Rule.Selective())
+	s.cuts = r.leavesOut(job) || mayBePartial(job) || target != nil && target.cuts || r.cutBy != nil || r.everCut && (s.earlier || !job.Rule.Selective())
 	switch {
 	case job == r.fix:
-		s.effect, s.cuts = restoresFix, false
+		s.effect, s.cuts = restoresFix, mayBePartial(job)
 	case !keys.Meet(r.spans, notLeft(job, job.Spans)):
 	case undoes != 0 && target != nil:
 		s.effect = target.undone()
@@ -211,6 +214,8 @@ func (r *reversal) judge(job *pb.Job) objection {
 	switch {
 	case !job.Rule.Selective(), latest && job.Rule.ByKey(), !s.cuts:
 		return objection{}
+	case r.cutBy != nil && mayBePartial(r.cutBy):
+		why = "a recovery may have lost part of " + subjectOf(r.cutBy)
 	case r.cutBy != nil:
 		why = subjectOf(r.cutBy) + " may have cut their transactions"
 	}

@@ -37,6 +37,9 @@ func (j *Jobs) jobsAround(ctx context.Context, job *pb.Job) ([]*pb.Job, error) {
 		if err != nil {
 			return nil, err
 		}
+		for _, other := range page {
+			assumeWorstOfLost(other)
+		}
 		found = append(found, page...)
 		for undoes != 0 { // an undo reaches as far back as the first of its line
 			i := slices.IndexFunc(found, func(other *pb.Job) bool { return other.At == undoes })
@@ -61,8 +64,14 @@ func (j *Jobs) jobsAround(ctx context.Context, job *pb.Job) ([]*pb.Job, error) {
 	}
 	found = slices.DeleteFunc(found, func(other *pb.Job) bool { return other.Id == job.Id || !canSwitch(other) })
 	slices.Reverse(found)
+	missed, err := j.missedIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
 	for _, other := range found {
-		var err error
+		if slices.Contains(missed, other.Id) {
+			other.Failure = pb.Code_UNKNOWN_OUTCOME // see mayBePartial
+		}
 		if other.Spans, err = j.allSpans(ctx, other); err != nil {
 			return nil, err
 		}

@@ -14,7 +14,7 @@ const keptCommits = 16
 type commitSet []*pb.RewindCommit
 
 func commitOf(f *pb.Fence, at int64) *pb.RewindCommit {
-	return &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To}
+	return &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To, Fix: f.Plan != 0}
 }
 
 // noteCommit goes by the fence and not by the cluster version, since a node that starts applies its log before it knows that.

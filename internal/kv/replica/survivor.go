@@ -104,7 +104,7 @@ func (r *Replica) describeTail(s *pb.ReplicaState) error {
 		}
 		for _, f := range s.Fences {
 			if at := c.Resolve.GetOutcome().GetAt(); at != 0 && concurrency.IDOf(c.Resolve.Id) == concurrency.IDOf(pb.FenceID(f.Job, f.Attempt)) {
-				s.Commits = append(slices.Clip(s.Commits), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To})
+				s.Commits = append(slices.Clip(s.Commits), &pb.RewindCommit{Job: f.Job, Attempt: f.Attempt, At: at, To: f.To, Fix: f.Fix})
 			}
 		}
 	}

@@ -1,42 +1,8 @@
 package mvcc
 
-import (
-	"encoding/binary"
+import "github.com/ebbkv/ebb/internal/storage/chain"
 
-	"github.com/ebbkv/ebb/internal/base/rows"
-	"github.com/ebbkv/ebb/internal/storage/chain"
-)
-
-// All of a fix's transactions have one timestamp and one request, but later rewinds take each back by itself. So a version
-// that is not a whole transaction says whose it is. Several may add to one key. That has one version, whose Amount is their sum,
-// and its chain has a link for each:
-//
-//	links = (unit (8 bytes), uvarint count of its writes, varint amount)...
-//
-// Any entries with a count of 0 come last. They are no links, and only record which of a draft's transactions have been applied.
-
-// Link is one transaction's part in a fix's version.
-type Link struct {
-	// Unit names the transaction within its fix.
-	Unit   uint64
-	Count  uint32
-	Amount int64
-}
-
-// AppendLink packs a link for Stored.Links. Only a version that is Added may have several.
-func AppendLink(links []byte, l Link) []byte {
-	return binary.AppendVarint(binary.AppendUvarint(binary.LittleEndian.AppendUint64(links, l.Unit), uint64(l.Count)), l.Amount)
-}
-
-// CutLink returns the first of some packed links.
-func CutLink(links []byte) (l Link, rest []byte) {
-	in := rows.Fields{Rest: links}
-	l = Link{Unit: binary.LittleEndian.Uint64(in.Fixed(8)), Count: uint32(in.Uvarint()), Amount: in.Varint()}
-	if in.Malformed {
-		return l, nil
-	}
-	return l, in.Rest
-}
+// A fix's version may be several links of its key's chain: see chain.Link.
 
 // isLink reports whether some packed entries begin with a link.
 func isLink(links []byte) bool { return len(links) > 8 && links[8] != 0 }
@@ -46,13 +12,13 @@ func (v *Stored) severalLinks() bool {
 	if len(v.Links) == 0 {
 		return false
 	}
-	_, rest := CutLink(v.Links)
+	_, rest := chain.CutLink(v.Links)
 	return isLink(rest)
 }
 
 // takeLink makes w, which stands for a whole version, the first of some of its links.
 func takeLink(w *chain.Write, s *Stored, links []byte) (rest []byte) {
-	l, rest := CutLink(links)
+	l, rest := chain.CutLink(links)
 	if w.Txn, w.Count, w.Alone = chain.TxnOf(w.At, s.Client, l.Unit), int32(l.Count), false; s.Added {
 		w.Number = l.Amount
 	}
@@ -76,15 +42,7 @@ func (v *Stored) linkCount() (n int) {
 		return 0
 	}
 	for rest := v.Links; isLink(rest); n++ {
-		_, rest = CutLink(rest)
+		_, rest = chain.CutLink(rest)
 	}
 	return max(n, 1)
-}
-
-// ManyLinks reports whether a Stored.Links has more than one.
-func ManyLinks(links []byte) bool {
-	if len(links) > 0 {
-		_, links = CutLink(links)
-	}
-	return len(links) > 0
 }

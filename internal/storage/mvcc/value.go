@@ -27,7 +27,7 @@ type Stored struct {
 	SpanSum uint32
 	// Alone says that the write is a transaction of its own, though others have its request. Count is 1.
 	Alone bool
-	// Links, if set, says which of a fix's transactions made the version, in place of Alone and Count. See links.go.
+	// Links, if set, says which of a fix's transactions made the version, in place of Alone and Count. See chain.Link.
 	Links []byte
 	// Created is when the key last came to exist, or 0 if that is not recorded.
 	Created int64

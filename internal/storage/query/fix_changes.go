@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -94,7 +95,7 @@ func readRewound(c *mvcc.Cursor, change *pb.KeyChange, after int64) {
 	var all []*pb.Writing
 	for v := c.Newest(); v.At > after && len(all) <= pb.MostEarlier; v = c.Before(v) {
 		s := c.LoadSettled(v)
-		w := &pb.Writing{At: v.At, Tag: s.Tag, User: s.User, RewoundTo: s.RewoundTo, Switched: bytes.Clone(s.Switched), Shared: mvcc.ManyLinks(s.Links)}
+		w := &pb.Writing{At: v.At, Tag: s.Tag, User: s.User, RewoundTo: s.RewoundTo, Switched: bytes.Clone(s.Switched), Shared: chain.ManyLinks(s.Links)}
 		if len(w.Switched) > 0 && undoesPlainRewind(c, v, w.RewoundTo) { // that does not list what it switched, so the lists would not cancel
 			w.RewoundTo, w.Switched = c.Before(v).At-1, nil
 		}
@@ -121,8 +122,8 @@ func writingOf(v mvcc.Version, s *mvcc.Stored) *pb.Writing {
 
 func appendUnits(units []uint64, s *mvcc.Stored) []uint64 {
 	for rest := s.Links; len(rest) > 0; {
-		var l mvcc.Link
-		l, rest = mvcc.CutLink(rest)
+		var l chain.Link
+		l, rest = chain.CutLink(rest)
 		units = append(units, l.Unit)
 	}
 	return units

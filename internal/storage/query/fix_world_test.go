@@ -8,6 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -137,12 +138,12 @@ func (l *ledger) fix() {
 				l.seen["a version with several links"]++
 			}
 			stored.Exists, stored.Value, stored.Added, stored.Amount = v.Exists, []byte(v.Value), v.Added, v.Amount
-			stored.Links = mvcc.AppendLink(stored.Links, mvcc.Link{Unit: unit, Count: uint32(len(t.Writes)), Amount: w.Amount})
+			stored.Links = chain.AppendLink(stored.Links, chain.Link{Unit: unit, Count: uint32(len(t.Writes)), Amount: w.Amount})
 			versions[w.Key] = &stored
 		}
 	}
 	if v := versions[pick(l.world, l.names...)]; v != nil {
-		v.Links = mvcc.AppendLink(v.Links, mvcc.Link{Unit: 99})
+		v.Links = chain.AppendLink(v.Links, chain.Link{Unit: 99})
 	}
 	job := l.stageFix(versions)
 	l.now = at

@@ -136,9 +136,11 @@ func (l versionsPage) add(v *pb.KeyVersion) *pb.KeyVersion {
 		v.Value = nil
 	}
 	if !l.query.Copy {
-		v.Switched = nil // only a settled version has it, and replicas must agree
-		v.Premises = nil // they may name keys that the reader may not see
-		v.Links = nil
+		v.Switched = nil         // only a settled version has it, and replicas must agree
+		v.Premises = nil         // they may name keys that the reader may not see
+		if !l.query.AcrossGaps { // they show which of a fix's transactions a recovery has cut
+			v.Links = nil
+		}
 	}
 	v.Value, v.Switched, v.Premises, v.Links = bytes.Clone(v.Value), bytes.Clone(v.Switched), bytes.Clone(v.Premises), bytes.Clone(v.Links)
 	l.out.Versions = append(l.out.Versions, v)
