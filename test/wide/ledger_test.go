@@ -6,11 +6,14 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +29,8 @@ var ledgerSplits = flag.Int("ledger-splits", 1, "into how many to split each of 
 var settling = flag.Duration("settling", 0, "how long the incident's p99 goes on after the repair")
 
 var previews = flag.Bool("preview", true, "whether BenchmarkLedger previews its first repair")
+
+var counters = flag.Bool("counters", false, "whether the cluster has declared the ledger's counts as counters, which every repair must then guard")
 
 var again = flag.Bool("again", true, "whether it then undoes that, and repairs again")
 
@@ -84,7 +89,7 @@ func BenchmarkLedger(b *testing.B) {
 	earlier, _ := os.ReadDir(*staged) // it need not exist
 	if options.Dir = *staged; len(earlier) > 0 {
 		options.Dir = b.TempDir()
-		if err := os.CopyFS(options.Dir, os.DirFS(*staged)); err != nil {
+		if err := copyData(options.Dir, *staged); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -103,6 +108,26 @@ func BenchmarkLedger(b *testing.B) {
 		stopping.Go(func() { r.cluster.Terminate(i) })
 	}
 	stopping.Wait()
+}
+
+// copyData copies the folders of stopped nodes. It only links their tables and their ballast, which never change.
+func copyData(to, from string) error {
+	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
+		copied := filepath.Join(to, strings.TrimPrefix(path, filepath.Clean(from)))
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(copied, 0o700)
+		case (filepath.Ext(path) == ".sst" || entry.Name() == "ballast") && os.Link(path, copied) == nil:
+			return nil
+		}
+		data, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(copied, data, 0o600)
+	})
 }
 
 func (r *rig) stageLedger() {
@@ -180,6 +205,11 @@ func (r *rig) repairLedger() {
 
 	policy, err := r.db.Policy(r.Context())
 	r.must(err)
+	if *counters {
+		_, err = r.db.DeclareCounters(r.Context(), client.CounterChange{Add: [][]byte{[]byte("ledger/count/")}})
+		r.must(err)
+		time.Sleep(2 * time.Second) // for every node to hear
+	}
 	if *older > 0 {
 		_, err = r.db.Configure(r.Context(), client.Settings{Retention: time.Duration(r.now()-policy.Began) * time.Microsecond})
 		r.must(err)
