@@ -110,16 +110,18 @@ func BenchmarkLedger(b *testing.B) {
 	stopping.Wait()
 }
 
-// copyData copies the folders of stopped nodes. It only links their tables and their ballast, which never change.
+// copyData copies the folders of stopped nodes. It only links their tables, which never change.
 func copyData(to, from string) error {
 	return filepath.WalkDir(from, func(path string, entry fs.DirEntry, err error) error {
 		copied := filepath.Join(to, strings.TrimPrefix(path, filepath.Clean(from)))
 		switch {
 		case err != nil:
 			return err
+		case entry.Name() == "ballast": // a node makes it again
+			return filepath.SkipDir
 		case entry.IsDir():
 			return os.MkdirAll(copied, 0o700)
-		case (filepath.Ext(path) == ".sst" || entry.Name() == "ballast") && os.Link(path, copied) == nil:
+		case filepath.Ext(path) == ".sst" && os.Link(path, copied) == nil:
 			return nil
 		}
 		data, err := os.ReadFile(path)

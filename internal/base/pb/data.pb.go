@@ -3218,7 +3218,10 @@ type Census struct {
 	// They are more than ChainsQuery.census_limit, so writes, alone, concerned and returning are left empty.
 	Omitted bool `protobuf:"varint,324,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	// With ChainsQuery.census_limit: the chain.Checksum of all the writes that count, unless it is void.
-	Checksum      []byte `protobuf:"bytes,650,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum []byte `protobuf:"bytes,650,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// How many of the writes are known to delete nothing, and how many to lower no number. Release 0.5.0 leaves both at 0.
+	Undeleting    uint64 `protobuf:"varint,651,opt,name=undeleting,proto3" json:"undeleting,omitempty"`
+	Rising        uint64 `protobuf:"varint,652,opt,name=rising,proto3" json:"rising,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3328,6 +3331,20 @@ func (x *Census) GetChecksum() []byte {
 		return x.Checksum
 	}
 	return nil
+}
+
+func (x *Census) GetUndeleting() uint64 {
+	if x != nil {
+		return x.Undeleting
+	}
+	return 0
+}
+
+func (x *Census) GetRising() uint64 {
+	if x != nil {
+		return x.Rising
+	}
+	return 0
 }
 
 // ActivityQuery counts the versions written after from, in buckets of width microseconds, by tag and in no order.
@@ -4950,7 +4967,7 @@ const file_data_proto_rawDesc = "" +
 	"\babridged\x18\xdd\x05 \x01(\bR\babridgedJ\x06\b\xc5\x02\x10\xc6\x02\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
-	"\x05chain\x18\x02 \x01(\fR\x05chain\"\xcb\x02\n" +
+	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x85\x03\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\fR\x06writes\x12\x14\n" +
 	"\x05alone\x18\x02 \x03(\aR\x05alone\x12\x1c\n" +
@@ -4963,7 +4980,11 @@ const file_data_proto_rawDesc = "" +
 	"\flast_entered\x18\xc2\x02 \x01(\x03R\vlastEntered\x12\x19\n" +
 	"\asamples\x18\xc3\x02 \x03(\x03R\asamples\x12\x19\n" +
 	"\aomitted\x18\xc4\x02 \x01(\bR\aomitted\x12\x1b\n" +
-	"\bchecksum\x18\x8a\x05 \x01(\fR\bchecksum\"\x88\x01\n" +
+	"\bchecksum\x18\x8a\x05 \x01(\fR\bchecksum\x12\x1f\n" +
+	"\n" +
+	"undeleting\x18\x8b\x05 \x01(\x04R\n" +
+	"undeleting\x12\x17\n" +
+	"\x06rising\x18\x8c\x05 \x01(\x04R\x06rising\"\x88\x01\n" +
 	"\rActivityQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +

@@ -840,6 +840,10 @@ func (m *Census) decode(data []byte, borrow bool) error {
 			m.Omitted = d.varint() != 0
 		case 650:
 			m.Checksum = d.bytes()
+		case 651:
+			m.Undeleting = d.varint()
+		case 652:
+			m.Rising = d.varint()
 		default:
 			d.unknown(&m.unknownFields)
 		}

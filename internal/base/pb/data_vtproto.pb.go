@@ -920,6 +920,8 @@ func (m *Census) CloneVT() *Census {
 	r.FirstEntered = m.FirstEntered
 	r.LastEntered = m.LastEntered
 	r.Omitted = m.Omitted
+	r.Undeleting = m.Undeleting
+	r.Rising = m.Rising
 	if rhs := m.Writes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4166,6 +4168,20 @@ func (m *Census) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rising != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rising))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Undeleting != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Undeleting))
+		i--
+		dAtA[i] = 0x28
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.Checksum) > 0 {
 		i -= len(m.Checksum)
 		copy(dAtA[i:], m.Checksum)
@@ -6707,6 +6723,12 @@ func (m *Census) SizeVT() (n int) {
 	l = len(m.Checksum)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Undeleting != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Undeleting))
+	}
+	if m.Rising != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rising))
 	}
 	n += len(m.unknownFields)
 	return n

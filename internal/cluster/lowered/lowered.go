@@ -45,8 +45,15 @@ type Question struct {
 	Rule            *pb.Rule
 	// To is the time that the repair goes back to. It looks at the writes in (After, At], and Find moves After on.
 	To, After, At int64
+	Harmless
 	// revived says that a repair with a filter revives a key, and that the others' writes have been looked at.
 	revived bool
+}
+
+// Harmless is the keys that need no reading, since a plan has seen all their chosen writes up to At. It may be left empty.
+type Harmless struct {
+	// No chosen write has lowered a number of Rising, or deleted a key of Undeleted.
+	Rising, Undeleted []*pb.Span
 }
 
 // Of returns the question for a rewind or a fix, given all its spans. It has no At.
@@ -82,8 +89,10 @@ func (read Reader) Find(ctx context.Context, q *Question) ([]*pb.LoweredNumber, 
 
 // findFiltered reads the others' writes only if a key is revived. The chosen writes are few beside a day's draws and outbox rows.
 func (read Reader) findFiltered(ctx context.Context, q Question, found *numbers) (revived bool, err error) {
-	err = read.each(ctx, q, &pb.PlanQuery{To: q.After, Rule: q.Rule}, func(page []*pb.LoweredNumber) error { found.add(page); return nil })
-	if err != nil || q.revived || q.Rule.Undoes != 0 {
+	chosen := q
+	chosen.Watched, q.Switched = keys.Subtract(q.Watched, q.Rising), keys.Subtract(q.Switched, q.Undeleted)
+	err = read.each(ctx, chosen, &pb.PlanQuery{To: q.After, Rule: q.Rule}, func(page []*pb.LoweredNumber) error { found.add(page); return nil })
+	if err != nil || q.revived || q.Rule.Undoes != 0 || len(q.Switched) == 0 {
 		return false, err
 	}
 	if revived, err = read.revives(ctx, q); !revived {

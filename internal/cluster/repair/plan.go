@@ -176,6 +176,7 @@ type Plan struct {
 	parts, leftParts []*part
 	// held is the bytes counted in Env.used, and located those of the parts and the summary.
 	held, located int64
+	falls
 	outside
 	format1
 	mislaid

@@ -85,6 +85,7 @@ func (p *Plan) gather(part *part, s *source, c *pb.Census) error {
 	if p.census.lastChosen = max(p.census.lastChosen, c.GetLastChosen()); part.entered == 0 {
 		return nil
 	}
+	p.noteFalls(part, c)
 	if p.located += censusBytes(c); p.round == nil {
 		return p.countWhole(part)
 	}

@@ -163,11 +163,13 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 	return c.untilQuick(func() error {
 		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
 		var lowered, unlisted error
-		at, checking, listing := c.cfg.Clock.Now(), sched.NewGroup(c.rt), sched.NewGroup(c.rt) // beside the reading, so that they add no round trip
-		checking.Go(func() { lowered = c.checkNumbers(ctx, at) })
+		at, checking, listing := c.cfg.Clock.Now(), sched.NewGroup(c.rt), sched.NewGroup(c.rt) // beside the plan, so that they add no round trip
 		listing.Go(func() { unlisted = c.checkReversedAdds(ctx) })
 		err := c.plan.Advance(ctx, at)
-		listing.Wait()
+		if listing.Wait(); err == nil {
+			c.numbers.Harmless = repair.Harmless(c.plan)
+			checking.Go(func() { lowered = c.checkNumbers(ctx, at) })
+		}
 		err = c.solve(ctx, err)
 		if checking.Wait(); err != nil || lowered != nil || unlisted != nil {
 			return cmp.Or(c.voidingAudit(err), lowered, unlisted)

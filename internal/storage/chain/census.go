@@ -119,6 +119,7 @@ func Enter(c *pb.Census, writes []Write, origin int64) {
 		}
 		concerned := bit(w.Role >= Goes)
 		c.Entered, c.FirstEntered, c.LastEntered = c.Entered+1, rows.Earlier(c.FirstEntered, w.At), max(c.LastEntered, w.At)
+		c.Undeleting, c.Rising = c.Undeleting+bit(w.Kind != Absent && w.Kind != Pass), c.Rising+bit(w.Kind == Add && w.Number >= 0)
 		if w.Txn>>1%SampleEvery == 0 {
 			c.Samples = append(c.Samples, w.At)
 		}
