@@ -147,6 +147,8 @@ type Switch struct {
 
 // Chain is built oldest first, by appending to Writes and by the methods that add a switch.
 type Chain struct {
+	// judged outlasts Reset, since most writes have the writer of the one before, in whichever key.
+	judged verdict
 	Key []byte
 	// Base is the value as of the floor, and so Base.From is the floor.
 	Base     Value

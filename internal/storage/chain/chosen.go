@@ -10,6 +10,13 @@ import (
 // Chosen reports whether a write passes every test of a filter.
 func (w *Write) Chosen(f *pb.Filter) bool { return Chooses(f, w.By, w.At) && w.Named(f) }
 
+// verdict is what a filter says of all the writes of a writer.
+type verdict struct {
+	by     *Writer
+	filter *pb.Filter
+	chosen bool
+}
+
 // ByWriter reports whether a filter goes by nothing but who made a write.
 func ByWriter(f *pb.Filter) bool { return f.GetUntil() == 0 && !f.ByID() }
 

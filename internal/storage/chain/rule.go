@@ -65,13 +65,12 @@ func (c *Chain) assignFiltered(to int64, r *pb.Rule) {
 	if discards {
 		chosenRole = Goes
 	}
-	// Most writes have the writer of the one before.
-	var judged *Writer
-	chosen, byWriter := false, ByWriter(r.Filter)
 	for i := c.After(to); i < len(c.Writes); i++ {
-		w, role := &c.Writes[i], chosenRole
-		if w.By != judged || !byWriter {
-			judged, chosen = w.By, w.Chosen(r.Filter)
+		w, role, chosen := &c.Writes[i], chosenRole, c.judged.chosen
+		if w.By != c.judged.by || r.Filter != c.judged.filter {
+			if chosen = w.Chosen(r.Filter); ByWriter(r.Filter) {
+				c.judged = verdict{w.By, r.Filter, chosen}
+			}
 		}
 		if !chosen {
 			if !discards {
