@@ -135,12 +135,16 @@ func (c *Cursor) openChains(spans []*pb.Span) (*changedKeys, *indexedChains) {
 		l.chunks = nil
 	}
 	k, store := newChangedKeys(c.yield), chunks{reader: c.reader}
+	var few *sifter
+	if len(l.chunks) > 1 && l.timed {
+		few = newSifter(&store, l)
+	}
 	for i := 0; i < len(l.chunks) && store.err == nil; i++ {
-		if i%chunksPerYield == chunksPerYield-1 {
+		if few != nil || i%chunksPerYield == chunksPerYield-1 {
 			c.yield()
 		}
 		chunk := &l.chunks[i]
-		b := selectedBody{bodyReader: k.keep(store.withFacts(chunk)), Selection: Selection{After: chains.floor, UpTo: c.walk.UpTo}, chunk: chunk}
+		b := selectedBody{bodyReader: k.keep(few.sift(store.withFacts(chunk))), Selection: Selection{After: chains.floor, UpTo: c.walk.UpTo}, chunk: chunk}
 		for _, w := range chunk.writers {
 			b.writers = append(b.writers, w.by != nil)
 		}

@@ -159,9 +159,7 @@ func encodeChunk(changes []change) encodedChunk {
 		}
 		t := &tallies[index]
 		t.count, t.first, t.last = t.count+1, min(t.first, since), max(t.last, since)
-		shared := sharedBytes(last, c.key)
-		body = rows.AppendField(binary.AppendUvarint(body, uint64(shared)), c.key[shared:])
-		body, last = binary.AppendUvarint(binary.AppendUvarint(body, since), uint64(index)), c.key
+		body, last = appendChange(body, last, c.key, since, uint64(index)), c.key
 		facts = rows.AppendField(facts, c.facts)
 	}
 	summary := rows.AppendField(rows.AppendField(binary.AppendUvarint(nil, uint64(earliest)), changes[0].key), last)

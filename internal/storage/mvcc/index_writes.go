@@ -43,6 +43,8 @@ type writesListing struct {
 	// size is how many changes they have, and wanted at least how many of those are selected.
 	size, wanted int
 	writers      map[chain.Writer]*chain.Writer
+	// timed says that only the writes of some timestamps are wanted.
+	timed bool
 }
 
 // errNoFacts is for a chunk that was sealed by release 0.3.0 or before, or has a version with several links.
@@ -51,7 +53,7 @@ var errNoFacts = errors.New("the chunk has no facts")
 // listWrites lists the chunks of (after, upTo], or with onlyWanted those in which a selection may have a write.
 // It returns nil if they have more than mostSize changes.
 func (r *Reader) listWrites(spans []*pb.Span, after, upTo int64, wanted Selection, onlyWanted bool, mostSize int) (*writesListing, error) {
-	l, c, hull := &writesListing{writers: map[chain.Writer]*chain.Writer{}}, chunks{reader: r}, keys.Hull(spans)
+	l, c, hull := &writesListing{writers: map[chain.Writer]*chain.Writer{}, timed: wanted.Times != nil}, chunks{reader: r}, keys.Hull(spans)
 	add := func(s *summary) *writesChunk {
 		selected, chunk := 0, writesChunk{earliest: s.earliest, latest: s.latest, wanted: wanted.during(s.earliest, s.latest)}
 		for i := range s.runs {
@@ -108,12 +110,20 @@ func (l *writesListing) writerOf(run *Run, wanted *Selection) chunkWriter {
 	return chunkWriter{by, wanted.matches(run)}
 }
 
-// withFacts returns a reader of a listed chunk's body and facts.
-func (c *chunks) withFacts(chunk *writesChunk) bodyReader {
+// withoutFacts returns a reader of a listed chunk's body. Only that of the tail has facts.
+func (c *chunks) withoutFacts(chunk *writesChunk) bodyReader {
 	if chunk.body != nil {
 		return *chunk.body
 	}
-	b := c.body(chunk.summaryKey, chunk.earliest)
+	return c.body(chunk.summaryKey, chunk.earliest)
+}
+
+// withFacts returns a reader of a listed chunk's body and facts.
+func (c *chunks) withFacts(chunk *writesChunk) bodyReader {
+	b := c.withoutFacts(chunk)
+	if chunk.body != nil {
+		return b
+	}
 	if b.facts = c.part(&c.facts, chunk.summaryKey, factsPart); b.facts == nil && c.err == nil {
 		c.err = errNoFacts
 	}

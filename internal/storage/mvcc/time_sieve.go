@@ -10,11 +10,17 @@ type timeSieve struct {
 
 // newTimeSieve returns one that all pass, unless the timestamps are many.
 func newTimeSieve(times []int64) timeSieve {
-	const few, bitsForEach = 16, 16
+	const few = 2
 	if len(times) <= few {
 		return timeSieve{}
 	}
-	width := bits.Len(uint(len(times) * bitsForEach))
+	return sieveOf(times)
+}
+
+// sieveOf returns one that few others pass.
+func sieveOf(times []int64) timeSieve {
+	const bitsForEach, fewestBits = 32, 1024
+	width := bits.Len(uint(max(len(times)*bitsForEach, fewestBits)))
 	s := timeSieve{make([]uint64, 1<<width/64), uint8(64 - width)}
 	for _, at := range times {
 		bit := s.bit(at)
