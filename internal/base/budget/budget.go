@@ -26,6 +26,8 @@ const (
 	// A read that somebody is waiting for may use what its floor has left unused for readSavingTime. So the as-of read
 	// of a repair is over before it is paced, and an export is paced for nearly all of its length.
 	readSavingTime = 10 * time.Second
+	// sprint is how much of those savings a repair may spend on every core at once, in the time of them all.
+	sprint = 750 * time.Millisecond
 	// overdraft bounds what an account can owe. A step that took longer has been waiting, not working.
 	overdraft = 20 * time.Millisecond
 	// claimTime is how long a class that had to wait keeps less urgent ones from the spare time.

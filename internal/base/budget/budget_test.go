@@ -255,3 +255,25 @@ func TestNothingPausesOnceTheNodeStops(t *testing.T) {
 		n.want("after", n.used()[Flush], 0.99, 1.01)
 	})
 }
+
+func TestRepairBeginsOnEveryCore(t *testing.T) {
+	simulate(t, func(n *node) {
+		n.traffic(alwaysLate)
+		n.rt.Sleep(readSavingTime)
+		for i, want := range []time.Duration{1, 1, 1, 1, 2} { // how many of the reads take turns
+			const steps = 1000
+			began := n.rt.Mono()
+			sched.Parallel(n.rt, cores, cores, func(int) {
+				w := n.BeginRead(Repair, sched.Forever)
+				defer w.End()
+				for range steps {
+					n.rt.Sleep(step)
+					w.Step()
+				}
+			})
+			if took := n.rt.Mono() - began; took.Round(steps*step) != want*steps*step {
+				t.Errorf("reads %d took %v", i, took)
+			}
+		}
+	})
+}

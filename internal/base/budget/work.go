@@ -109,10 +109,14 @@ type seats struct {
 }
 
 // seats returns how many a class has. Any lateness soon leaves one. Somebody is waiting for a repair, which is as slow as its slowest
-// node, so that keeps half of the cores for as long as its floor has savings.
+// node. So that has all the cores for a sprint, and half of them for as long as its floor has savings.
 func (b *Budget) seats(c Class) int {
-	seats := int(math.Ceil(min(b.level.cores, b.Cores)))
-	if c == Repair && b.classes[c].floor.balance > scale(memory, b.Cores) {
+	seats, saved := int(math.Ceil(min(b.level.cores, b.Cores))), b.classes[c].floor.balance
+	switch {
+	case c != Repair:
+	case saved > scale(readSavingTime, b.floor(c))-scale(sprint, b.Cores):
+		return int(math.Ceil(b.Cores))
+	case saved > scale(memory, b.Cores):
 		return max(seats, int(b.Cores/2))
 	}
 	return seats
