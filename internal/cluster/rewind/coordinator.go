@@ -213,13 +213,6 @@ func (c *coordinator) divideFenced() (*route.Division, error) {
 	return d, err
 }
 
-// hearKeepers moves the clock, and so the commit, past every write that was acknowledged before the job began.
-// It comes before the fences, so that no traffic waits for it.
-func (c *coordinator) hearKeepers() error {
-	_, _, err := c.cfg.Order.Round(c.ctx)
-	return err
-}
-
 // advance moves an attempt on from a phase, and reports whether it surely did. If the meta range does not say,
 // it withdraws the attempt: the record then shows, for good, whether the attempt committed.
 func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*meta.Tx, *pb.Job)) (done bool) {

@@ -69,7 +69,7 @@ func (c *coordinator) stageFix(ctx context.Context) error {
 		err, f.expired = errPlanExpired, f.expired+1
 	}
 	if err == nil {
-		err = c.untilQuick(func() error {
+		err = c.untilQuick(ctx, func() error {
 			var rivalled error
 			checking := sched.NewGroup(c.rt) // beside the reading, so that it adds no round trip
 			checking.Go(func() { rivalled = c.checkRivals(ctx) })

@@ -58,8 +58,11 @@ func (c *coordinator) prepare() bool {
 	defer c.meters.CompareAndDelete(id, meter)
 	ctx = meter.Watch(ctx)
 	c.beginArming(cancel)
-	var err error
-	asking := sched.NewGroup(c.rt) // beside arming, so that they add no round trip
+	var err, unheard error
+	asking, hearing := sched.NewGroup(c.rt), sched.NewGroup(c.rt) // beside arming, so that they add no round trip
+	// The timekeepers move the clock, and so the commit, past every write that was acknowledged before the job began.
+	hearing.Go(func() { _, _, unheard = c.cfg.Order.Round(ctx) })
+	defer func() { cancel(); hearing.Wait() }()
 	asking.Go(func() { err = c.checkPriority(ctx, id) })
 	c.stored = c.peekRecord(ctx, id)
 	if asking.Wait(); err == nil && (c.plansWhileArming() || c.arming.await()) {
@@ -79,18 +82,10 @@ func (c *coordinator) prepare() bool {
 		c.lateArms++
 		return false
 	}
-	var unheard error
-	if err == nil {
-		if c.job.Rule.Selective() {
-			asking.Go(func() { err = c.checkPriority(ctx, id) })
-		}
-		unheard = c.hearKeepers()
-		asking.Wait()
-	}
 	if err != nil {
 		c.giveUp(attempt, trouble{err: err})
 		return false
-	} else if unheard != nil {
+	} else if hearing.Wait(); unheard != nil {
 		c.setback(trouble{err: unheard})
 		return false
 	}
@@ -160,7 +155,7 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 			staging.Go(func() { unstaged = stage(ctx) })
 		}
 	}
-	return c.untilQuick(func() error {
+	return c.untilQuick(ctx, func() error {
 		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
 		var lowered, unlisted error
 		at, checking, listing := c.cfg.Clock.Now(), sched.NewGroup(c.rt), sched.NewGroup(c.rt) // beside the plan, so that they add no round trip
@@ -200,11 +195,16 @@ func (c *coordinator) beginStaging(attempt uint64) {
 }
 
 // untilQuick repeats a round that reads what has been written since the one before, until the fence may follow.
-func (c *coordinator) untilQuick(round func() error) error {
-	for last := sched.Forever; ; {
-		began := c.rt.Mono()
-		if err := round(); err != nil || !c.arming.await() {
-			return err
+func (c *coordinator) untilQuick(ctx context.Context, round func() error) error {
+	for last, id := sched.Forever, c.job.Id; ; {
+		var behind error
+		began, asking := c.rt.Mono(), sched.NewGroup(c.rt)
+		if c.job.Rule.Selective() {
+			asking.Go(func() { behind = c.checkPriority(ctx, id) })
+		}
+		err := round()
+		if asking.Wait(); err != nil || behind != nil || !c.arming.await() {
+			return cmp.Or(err, behind)
 		}
 		took := c.rt.Mono() - began
 		if took < c.quick || took > last/2 {

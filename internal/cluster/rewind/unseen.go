@@ -31,7 +31,7 @@ func (c *coordinator) checkUnseen(ctx context.Context) error {
 		return c.countUnseen(ctx)
 	}
 	// This count goes from key to key, so it must leave few for the one inside the fence.
-	return c.untilQuick(func() error { return c.countUnseen(ctx) })
+	return c.untilQuick(ctx, func() error { return c.countUnseen(ctx) })
 }
 
 func (c *coordinator) countUnseen(ctx context.Context) error {
