@@ -18,8 +18,8 @@ import (
 // fence it reads a last time, and that round has only what was written during the one before. The ranges have every
 // exception before the decision, so they need only its timestamp, even if the meta range is lost.
 //
-//	read everything ── stage ── read what is new ── … ── fence ── read ── decide ── resolve
-//	                                                     └── traffic in the spans waits ──┘
+//	read everything ─┬─ read what is new ─┬─ … ── fence ── read ── stage ── decide ── resolve
+//	                 └─ stage ────────────┘       └────── traffic in the spans waits ───────┘
 
 const (
 	// The fence follows a round that is this quick, or that is not twice as quick as the one before. Traffic waits for about one more.
@@ -140,49 +140,56 @@ func (c *coordinator) checkMatch(ctx context.Context) error {
 	return err
 }
 
+// catchUp tells the ranges what each round has found while it reads the next. What the last has found goes with the fence's own round, if that is little.
 func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
-	var unstaged error
-	staging, located := sched.NewGroup(c.rt), c.staged.GetAttempt() == attempt
-	defer staging.Wait()
+	located, solved, followed := c.staged.GetAttempt() == attempt, false, false
 	if c.plan == nil {
 		if err := c.beginPlan(ctx); err != nil {
 			return err
 		}
-		// A preview has found nearly all the exceptions, so the ranges log those while the rest are sought.
-		if c.plan.At() != 0 && c.job.Rule.GetFilter().GetList() == nil && c.plan.Refusal(c.job.MaxDiscards) == nil {
+		solved = c.plan.At() != 0 && c.plan.Refusal(c.job.MaxDiscards) == nil // by a preview
+	}
+	listed := c.job.Rule.GetFilter().GetList() != nil // such a plan cannot be staged while it is advanced
+	err := c.untilQuick(ctx, func() (err error) {
+		var unstaged error
+		staging := sched.NewGroup(c.rt)
+		if followed = solved && !listed; followed {
 			c.beginStaging(attempt)
 			stage := c.plan.PrepareStage(c.staged)
 			staging.Go(func() { unstaged = stage(ctx) })
 		}
-	}
-	return c.untilQuick(ctx, func() error {
-		c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
-		var lowered, unlisted error
-		at, checking, listing := c.cfg.Clock.Now(), sched.NewGroup(c.rt), sched.NewGroup(c.rt) // beside the plan, so that they add no round trip
-		listing.Go(func() { unlisted = c.checkReversedAdds(ctx) })
-		err := c.plan.Advance(ctx, at)
-		if listing.Wait(); err == nil {
-			c.numbers.Harmless = repair.Harmless(c.plan)
-			checking.Go(func() { lowered = c.checkNumbers(ctx, at) })
-		}
-		err = c.solve(ctx, err)
-		if checking.Wait(); err != nil || lowered != nil || unlisted != nil {
-			return cmp.Or(c.voidingAudit(err), lowered, unlisted)
-		}
-		if err := c.checkDiscarded(ctx, at); err != nil {
-			return err
-		}
-		if !located {
+		if err = c.follow(ctx); err == nil && !located {
 			c.plan.Locate(ctx)
-			located = true
 		}
-		defer c.steps.Lap("stage")
+		located, solved = true, true
 		staging.Wait()
-		if c.beginStaging(attempt); unstaged != nil {
-			return unstaged
-		}
-		return c.plan.Stage(ctx, c.staged)
+		c.steps.Lap("stage")
+		return cmp.Or(err, unstaged)
 	})
+	if err != nil || followed && c.plan.Untold() <= c.plans.MaxUntold/4 {
+		return err
+	}
+	defer c.steps.Lap("stage")
+	c.beginStaging(attempt)
+	return c.plan.Stage(ctx, c.staged)
+}
+
+// follow brings the plan up to the present, and returns any refusal.
+func (c *coordinator) follow(ctx context.Context) error {
+	c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
+	var lowered, unlisted error
+	at, checking := c.cfg.Clock.Now(), sched.NewGroup(c.rt) // beside the plan, so that they add no round trip
+	checking.Go(func() { unlisted = c.checkReversedAdds(ctx) })
+	err := c.plan.Advance(ctx, at)
+	if checking.Wait(); err == nil {
+		c.numbers.Harmless = repair.Harmless(c.plan)
+		checking.Go(func() { lowered = c.checkNumbers(ctx, at) })
+	}
+	err = c.solve(ctx, err)
+	if checking.Wait(); err != nil || lowered != nil || unlisted != nil {
+		return cmp.Or(c.voidingAudit(err), lowered, unlisted)
+	}
+	return c.checkDiscarded(ctx, at)
 }
 
 // beginStaging readies the plan to tell the ranges of an attempt, unless it is ready.
