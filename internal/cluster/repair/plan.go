@@ -152,8 +152,9 @@ type Plan struct {
 	// abridged says that every node can abridge its chains.
 	abridged bool
 	outward  outward
-	// read tiles Spans with how far they have been read.
-	read []Reading
+	// read tiles Spans with how far they have been read. unfinished is the keys that are as the last Advance left them.
+	read       []Reading
+	unfinished Reading
 	later
 	left
 	// unchecked is as in the account, whatever the cluster's version.
@@ -236,6 +237,7 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	meterOf(ctx).begin(pb.Progress_READING, 0)
 	old, round := p.read, p.beginRound(at)
 	p.read, p.round, p.firstRead = []Reading{{p.Spans, at}}, round, cmp.Or(p.firstRead, at)
+	p.unfinished = p.read[0]
 	err := p.parallel(route.Evenly(ctx), len(old)+1, p.env.readers(), func(ctx context.Context, i int) error {
 		if i == len(old) {
 			return p.readLeft(ctx, at)
@@ -267,19 +269,30 @@ func (p *Plan) Concerned() []*pb.Span {
 
 // Finish follows Advance, and reads the last writes before a fence, in the ranges that may have had any that matter.
 // Each part has the timestamp of its own range's fence, since a read at a later one would wait for the rewind.
+// It may be called again, for some keys that are Unfinished.
 func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 	var spans []*pb.Span
 	for _, r := range fenced {
 		spans = append(spans, r.Spans...)
 	}
-	since := p.read[0].At
-	p.read = slices.Clip(fenced)
-	if rest := keys.Subtract(p.Spans, keys.Normalize(spans)); len(rest) > 0 {
-		p.read = append(p.read, Reading{rest, since})
+	since := p.unfinished.At
+	p.read = slices.Concat(p.read[:len(p.read)-1], fenced) // the last was the unfinished one
+	if p.unfinished.Spans = keys.Subtract(p.unfinished.Spans, keys.Normalize(spans)); len(p.unfinished.Spans) > 0 {
+		p.read = append(p.read, p.unfinished)
 	}
 	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
 		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since})
 	})
+}
+
+// Unfinished returns the parts of some readings that Finish has not been given since the last Advance.
+func (p *Plan) Unfinished(fenced []Reading) (rest []Reading) {
+	for _, r := range fenced {
+		if r.Spans = keys.Common(r.Spans, p.unfinished.Spans); len(r.Spans) > 0 {
+			rest = append(rest, r)
+		}
+	}
+	return rest
 }
 
 // Confirm is for inside the fence too. It fails with ErrStale if a rewind that commits at a timestamp would tear apart

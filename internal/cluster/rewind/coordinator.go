@@ -155,10 +155,11 @@ func (c *coordinator) attempt() {
 	}
 	c.steps.Lap("begin")
 	began := c.rt.Mono()
-	r := c.fence(attempt)
+	last := &lastRound{coordinator: c, early: sched.NewGroup(c.rt)}
+	r := c.fence(attempt, last.begin)
 	c.steps.Lap("fence")
 	if r.err == nil {
-		r.err = c.decide(r.written, r.commit)
+		r.err = last.decide(r)
 		c.steps.Lap("stage")
 	}
 	if r.err != nil {
@@ -166,6 +167,7 @@ func (c *coordinator) attempt() {
 		held := c.rt.Mono() - began
 		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.Ranges, "cause", r.detail())
 		c.unfence(attempt)
+		last.early.Wait() // ending it would cost the plan
 		c.withdraw(attempt, r.detail())
 		c.setback(r.trouble)
 		if c.timeouts > 1 && c.owns(c.job) { // arming does not foresee this trouble, so leave the spans some time

@@ -40,7 +40,8 @@ type fencing struct {
 }
 
 // fence locks the spans in every range that needs it. It gives up at the first refusal.
-func (c *coordinator) fence(attempt uint64) *fencing {
+// If the first sweep is not the last, meanwhile is given the ranges that it has fenced and that must be read again.
+func (c *coordinator) fence(attempt uint64, meanwhile func([]repair.Reading)) *fencing {
 	ctx, cancel := c.rt.WithCancel(c.ctx)
 	recording := sched.NewGroup(c.rt)
 	defer recording.Wait()
@@ -93,6 +94,9 @@ func (c *coordinator) fence(attempt uint64) *fencing {
 		case !sparing:
 			r.err = pb.Errorf(pb.Code_INTERNAL, "a range answered without logging a fence")
 		case r.At >= r.commit:
+			if n == 0 {
+				meanwhile(r.written)
+			}
 			continue
 		}
 		return r

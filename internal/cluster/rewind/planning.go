@@ -31,8 +31,6 @@ const (
 	stagedLife = 5 * time.Minute
 )
 
-var errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
-
 var errMending = pb.Errorf(pb.Code_CONFLICT, "waiting for every node to be up with this build, and to mend the span deletes that the last one mislaid")
 
 func specOf(job *pb.Job, spans []*pb.Span) repair.Spec {
@@ -237,43 +235,6 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 		return refusal
 	}
 	return c.refuseDrift()
-}
-
-// decide is the last round, inside the fences of the ranges that have been written since the one before.
-// It reads each at another timestamp, which makes one moment only if every fence still stands. The commit proves that,
-// and a failure could not. So none is final here: if it is real, the next attempt meets it before its fence.
-func (c *coordinator) decide(fenced []repair.Reading, commit int64) error {
-	if c.fix != nil {
-		return c.decideFix(fenced, commit)
-	} else if c.plan == nil {
-		return c.checkFenced(fenced)
-	}
-	ctx, cancel := c.rt.WithTimeout(c.ctx, c.patience())
-	defer cancel()
-	err := c.plan.Confirm(ctx, fenced, commit)
-	if err == nil && len(fenced) > 0 {
-		err = c.plan.Finish(ctx, fenced)
-		if c.steps.Lap("read"); err == nil && c.plan.Unsolved()>>c.overruns > c.plans.MaxUntold {
-			c.overruns++
-			return errTooManyChanged
-		}
-	}
-	if err != nil || len(fenced) > 0 {
-		err = c.solve(ctx, err)
-	}
-	switch {
-	case err != nil && (trouble{err: err}).final():
-		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
-	case err == nil && c.plan.Untold()>>c.overruns > c.plans.MaxUntold:
-		c.overruns++
-		err = errTooManyChanged
-	case err == nil:
-		err = c.plan.Stage(ctx, c.staged)
-	}
-	if err != nil && ctx.Err() != nil {
-		c.timeouts++
-	}
-	return err
 }
 
 // giveUp ends an attempt that has not got as far as its fence, and the job too if the error is final.
