@@ -79,16 +79,17 @@ func (o *office) beforeFixCommits(plan client.FixPlan, f func()) client.Rewind {
 
 // whileFixFences is beforeFixCommits for an f that may cost the fix its attempt.
 func (o *office) whileFixFences(plan client.FixPlan, delay time.Duration, f func()) client.Rewind {
-	sent, held, lag := o.driver.NewSignal(), false, o.network.Lag
+	sent, until, lag := o.driver.NewSignal(), time.Duration(0), o.network.Lag
 	o.network.Lag = func(req *pb.Request) time.Duration {
 		if fences := req.GetPrepare().GetLock().GetFence().GetPlan() != 0; !fences && lag != nil {
 			return lag(req)
-		} else if held || !fences {
+		} else if !fences {
 			return 0
+		} else if until == 0 {
+			until = o.world.Now() + delay
+			sent.Notify()
 		}
-		held = true
-		sent.Notify()
-		return delay
+		return max(until-o.world.Now(), 0) // a second try must not overtake the first
 	}
 	admin := o.admin.client
 	o.admin.client = client.Over(o.admin.process, startingAt{o.admin, o.replicasOf("c0")[0]}, client.Options{Endpoints: endpointsIn(o.cluster)})
