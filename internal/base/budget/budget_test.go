@@ -260,7 +260,7 @@ func TestRepairBeginsOnEveryCore(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(alwaysLate)
 		n.rt.Sleep(readSavingTime)
-		for i, want := range []time.Duration{1, 1, 1, 1, 2} { // how many of the reads take turns
+		for i, want := range []int{1, 1, 1, 1, 2} { // how many of the reads take turns
 			const steps = 1000
 			began := n.rt.Mono()
 			sched.Parallel(n.rt, cores, cores, func(int) {
@@ -271,7 +271,7 @@ func TestRepairBeginsOnEveryCore(t *testing.T) {
 					w.Step()
 				}
 			})
-			if took := n.rt.Mono() - began; took.Round(steps*step) != want*steps*step {
+			if took := n.rt.Mono() - began; int(took.Round(steps*step)/(steps*step)) != want {
 				t.Errorf("reads %d took %v", i, took)
 			}
 		}

@@ -149,7 +149,7 @@ type Switch struct {
 type Chain struct {
 	// judged outlasts Reset, since most writes have the writer of the one before, in whichever key.
 	judged verdict
-	Key []byte
+	Key    []byte
 	// Base is the value as of the floor, and so Base.From is the floor.
 	Base     Value
 	Writes   []Write
