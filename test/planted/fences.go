@@ -6,6 +6,15 @@ func init() {
 		late                 = "TestWriteReachesASparedRangeJustBeforeTheCommit"
 	)
 	faults = append(faults, []fault{
+		{name: "fences: only the first sweep's ranges are read", scenario: late, edits: []edit{
+			{"cluster/rewind/last_round.go", "l.read(ctx, r.written)", ""},
+		}},
+		{name: "fences: the guard of counters reads everything again", scenario: "TestGuardOfCountersReadsNothingMore", edits: []edit{
+			{"cluster/rewind/planning.go", "c.numbers.Harmless = repair.Harmless(c.plan)", ""},
+		}},
+		{name: "fences: a listing's plan is taken", scenario: "TestRepairDoesNotBeginFromAListingsPlan", edits: []edit{
+			{"cluster/rewind/previews.go", "at == 0 && k.previewed", "at == 0"},
+		}},
 		{name: "fences: one round is enough", scenario: late, edits: []edit{
 			{coordinator, "case r.At >= r.commit:", "case r.At >= r.commit:\nr.commit = c.cfg.Clock.Stamp()\ncase false:"},
 		}},

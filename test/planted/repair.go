@@ -60,14 +60,14 @@ func init() {
 			{rule, " || x.in(piece.GetWithdrawn(), piece.GetWithdrawnTimes())", ""},
 		}},
 		fault{name: "repair: a refusal inside lapsed fences is final", unit: "TestLapsedFencesRefuseNothing", edits: []edit{
-			{"cluster/rewind.decide", "case err != nil && (trouble{err: err}).final():", "case false:"},
+			{"cluster/rewind.decide", "case (trouble{err: err}).final():", "case false:"},
 		}},
 		fault{name: "repair: small rewinds starve a large one", scenario: "TestSmallRewindsDoNotStarveALargeOne", edits: []edit{
 			{"cluster/rewind.hasPriority", "return errors.Is(t.err, repair.ErrStale) ||", "return errors.Is(t.err, repair.ErrStale) && false ||"},
 		}},
 		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "allWrites, p.exceptions.xor(p.told))", "allWrites, nil)"),
 		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
-		inCluster("the rule holds only before the fence", "cluster/rewind/planning.go", "c.plan.Finish(ctx, fenced)", "nil"),
+		inCluster("the rule holds only before the fence", "cluster/rewind/last_round.go", "l.plan.Finish(ctx, fenced)", "error(nil)"),
 		inCluster("the discards are not limited", "cluster/rewind/planning.go", "Or(c.plan.Refusal(c.job.MaxDiscards)", "Or(c.plan.Refusal(nil)"),
 		inCluster("a new attempt relies on the old one's pieces", "cluster/rewind/planning.go", "c.plan.Restart()", ""),
 		inCluster("a split leaves exceptions with the left half", "kv/replica.split", "right.add(toRight, piece)", "s.add(toLeft, piece)"),

@@ -40,7 +40,7 @@ func init() {
 			{"cluster/timekeep.takeResult", "a.takeClock(m)", ""},
 		}},
 		{name: "rounds: a rewind hears no round", scenario: nothingLogged, edits: []edit{
-			{"cluster/rewind.hearKeepers", "_, _, err := c.cfg.Order.Round(c.ctx)", "var err error"},
+			{"cluster/rewind/planning.go", "_, _, unheard = c.cfg.Order.Round(ctx)", ""},
 		}},
 		{name: "rounds: a rewind is done before it is covered", scenario: nothingAcknowledged, edits: []edit{
 			{"cluster/rewind/coordinator.go", "AwaitCover(c.ctx, c.job.At)", "AwaitCover(c.ctx, 0)"},

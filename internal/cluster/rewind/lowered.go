@@ -34,8 +34,7 @@ func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind, spans []*
 	if len(q.Watched) == 0 || !req.Rule.Selective() || req.Rule.Undoes != 0 || req.Fix != nil && req.Rule.Dependents != pb.Rule_UNDO {
 		found, err = read.Find(ctx, &q)
 	} else { // the preview makes the same plan
-		spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
-		err = p.withPlan(ctx, spec, req.At, func(ctx context.Context, plan *repair.Plan) (err error) {
+		err = p.withPlan(ctx, req, func(ctx context.Context, plan *repair.Plan) (err error) {
 			q.Harmless = repair.Harmless(plan)
 			if found, err = read.Find(ctx, &q); err == nil && len(found) == 0 {
 				q.After = q.To

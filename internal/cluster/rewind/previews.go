@@ -72,6 +72,8 @@ type keptPlan struct {
 	plan   *repair.Plan
 	users  int
 	used   time.Duration
+	// previewed says that it was not made only for a listing. That may be of a rewind that has committed, and left the plan stale.
+	previewed bool
 	// erased has the keys that the ranges have left out of anything that the plan has read.
 	erased route.Erased
 }
@@ -171,8 +173,7 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 	if req.Fix != nil {
 		return p.answerFix(ctx, req)
 	}
-	spec := repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
-	search := req.GetSearch()
+	spec, search := p.specFor(req), req.GetSearch()
 	if search != nil && !search.TakenBack {
 		return p.plans.Search(ctx, spec, req.At, search)
 	} else if search != nil && !spec.Rule.Selective() {
@@ -182,16 +183,21 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		return &pb.PreviewResult{Exceptions: list}, err
 	}
 	var result *pb.PreviewResult
-	err := p.withPlan(ctx, spec, req.At, func(ctx context.Context, plan *repair.Plan) (err error) {
+	err := p.withPlan(ctx, req, func(ctx context.Context, plan *repair.Plan) (err error) {
 		result, err = p.answerFrom(ctx, req, plan)
 		return err
 	})
 	return result, err
 }
 
-// withPlan calls use with a solved plan, which it makes unless one is kept.
-func (p *previews) withPlan(ctx context.Context, spec repair.Spec, at int64, use func(context.Context, *repair.Plan) error) error {
-	kept := p.hold(spec, at)
+func (p *previews) specFor(req *pb.PreviewRewind) repair.Spec {
+	return repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
+}
+
+// withPlan calls use with a question's solved plan, which it makes unless one is kept.
+func (p *previews) withPlan(ctx context.Context, req *pb.PreviewRewind, use func(context.Context, *repair.Plan) error) error {
+	spec, at := p.specFor(req), req.At
+	kept := p.hold(spec, at, req.Listing == nil)
 	defer p.release(kept, spec.Rule.Selective())
 	defer func() { route.NoteErased(ctx, kept.erased.Spans()) }()
 	ctx = route.WithErased(ctx, &kept.erased)
@@ -256,7 +262,7 @@ func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *re
 	return result, cmp.Or(unsummed, err)
 }
 
-func (p *previews) hold(spec repair.Spec, at int64) *keptPlan {
+func (p *previews) hold(spec repair.Spec, at int64, previewed bool) *keptPlan {
 	digest := p.digestOfPlan(spec)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -264,8 +270,9 @@ func (p *previews) hold(spec repair.Spec, at int64) *keptPlan {
 	if i < 0 {
 		i, p.kept = len(p.kept), append(p.kept, &keptPlan{spec: digest, at: at, making: sched.NewMutex(p.rt)})
 	}
-	p.kept[i].users++
-	return p.kept[i]
+	k := p.kept[i]
+	k.users, k.previewed = k.users+1, k.previewed || previewed
+	return k
 }
 
 func (p *previews) release(k *keptPlan, worthKeeping bool) {
@@ -299,13 +306,13 @@ func (p *previews) reclaim() {
 	p.drop(func(*keptPlan) bool { return true })
 }
 
-// take hands over the newest plan that has been made for a rewind, or returns nil. Unless at is 0, the plan is as of then.
+// take hands over the plan of a rewind's newest preview, or returns nil. Unless at is 0, the plan is as of then.
 func (p *previews) take(spec repair.Spec, at int64) *repair.Plan {
 	digest := p.digestOfPlan(spec)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for i, k := range slices.Backward(p.kept) {
-		if k.spec == digest && k.users == 0 && (at == 0 || k.at == at) {
+		if k.spec == digest && k.users == 0 && (at == 0 && k.previewed || k.at == at) {
 			p.kept = slices.Delete(p.kept, i, i+1)
 			return k.plan
 		}
