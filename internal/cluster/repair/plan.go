@@ -286,7 +286,7 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 }
 
 // Unfinished returns the parts of some readings that Finish has not been given since the last Advance.
-func (p *Plan) Unfinished(fenced []Reading) (rest []Reading) {
+func Unfinished(p *Plan, fenced []Reading) (rest []Reading) {
 	for _, r := range fenced {
 		if r.Spans = keys.Common(r.Spans, p.unfinished.Spans); len(r.Spans) > 0 {
 			rest = append(rest, r)

@@ -45,7 +45,7 @@ func (l *lastRound) begin(fenced []repair.Reading) {
 
 // read adds to the plan whichever of some ranges it lacks.
 func (l *lastRound) read(ctx context.Context, fenced []repair.Reading) {
-	if fenced = l.plan.Unfinished(fenced); len(fenced) == 0 {
+	if fenced = repair.Unfinished(l.plan, fenced); len(fenced) == 0 {
 		return
 	}
 	err := l.plan.Finish(ctx, fenced)
