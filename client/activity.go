@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -83,25 +84,25 @@ func (c *Client) Activity(ctx context.Context, spans []Span, opts ActivityOption
 	q := query{spans: spans, at: to, kind: &pb.Page{Query: &pb.Page_Activity{Activity: &pb.ActivityQuery{From: int64(opts.From), Width: width}}}}
 	empty := Activity{From: opts.From, To: to, Width: micros(width), Buckets: int((length + width - 1) / width)}
 	if opts.Tags != nil || opts.MaxTags <= 0 {
-		return c.chart(ctx, q, empty, opts.Tags, nil)
+		return chart(c.pages(ctx, q), empty, opts.Tags, nil)
 	}
 	tally := &busiest{most: opts.MaxTags, writes: map[string]uint64{}}
-	a, err := c.chart(ctx, q, empty, nil, tally)
+	a, err := chart(c.pages(ctx, q), empty, nil, tally)
 	if err != nil || !tally.crowded() {
 		return a, err
 	}
-	return c.chart(ctx, q, empty, tally.tags(), nil)
+	return chart(c.pages(ctx, q), empty, tally.tags(), nil)
 }
 
 // chart fills in a with a line for each of some tags, or if those are nil for all. If there is a tally, it is
 // told of every write, and the chart is given up once it is crowded.
-func (c *Client) chart(ctx context.Context, q query, a Activity, tags []string, tally *busiest) (Activity, error) {
+func chart(pages iter.Seq2[*pb.PageResult, error], a Activity, tags []string, tally *busiest) (Activity, error) {
 	const unplaced = -1
 	lines := make(map[string]int, len(tags))
 	for _, tag := range tags {
 		lines[tag] = unplaced
 	}
-	for page, err := range c.pages(ctx, q) {
+	for page, err := range pages {
 		if err != nil {
 			return Activity{}, err
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ type activityFlags struct {
 	from, to timeFlag
 	width    durationFlag
 	tags     countFlag
+	url      string
 }
 
 func activityCommand(a *app) *cobra.Command {
@@ -36,10 +38,12 @@ func activityCommand(a *app) *cobra.Command {
 		Short: "Chart writes over time by tag, to find when a bad deploy began",
 		Long: `Chart writes over time, a line for each tag, and give the exact time of each tag's first write and who wrote it.
 By default it covers every key, and as much of the last hour as has writes.
+With --backup it covers all the time that the backups hold, and also lists the largest deletions there.
 
 ` + spansHelp + "\n" + timeHelp,
 		Example: `  ebb activity --prefix invoice/
-  ebb activity --from 13:55 --to 14:10 --json`,
+  ebb activity --from 13:55 --to 14:10 --json
+  ebb activity --prefix invoice/t07/ --backup /mnt/backups/billing`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.activity(ctx, &f) }),
 	}
@@ -48,6 +52,7 @@ By default it covers every key, and as much of the last hour as has writes.
 	f.to.add(cmd, "to", "the time `T` to end at (default now)")
 	cmd.Flags().Var(&f.width, "bucket", "the time that one column covers (default: to fit the screen)")
 	cmd.Flags().Var(&f.tags, "tags", "how many of the busiest tags to chart")
+	addBackupFlag(cmd, &f.url)
 	return cmd
 }
 
@@ -56,10 +61,19 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 	if err != nil {
 		return err
 	}
+	if f.url != "" {
+		backups, err := searchBackups(ctx, a, f.url)
+		if err != nil {
+			return err
+		}
+		return backups.activity(ctx, spans, f)
+	}
 	progress := a.busy("Counting writes")
 	activity, err := a.fetchActivity(ctx, spans, f)
 	if err != nil {
-		progress.stop()
+		if progress.stop(); errors.Is(err, client.ErrTooOld) && len(spans) <= spelledSpans {
+			err = fmt.Errorf("%w%s", err, offerBackups(ctx, a, append([]string{"activity"}, spanArgs(spans)...)...))
+		}
 		return err
 	}
 	earlier := view.FetchEarlier(ctx, a.client, spans, activity)
@@ -67,20 +81,10 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 	if a.json {
 		return a.printJSON(result.ActivityOf(activity, earlier))
 	}
-	a.printf("Writes to %s\n  from %s\n  to   %s\n", view.Spans(spans, len(spans)), a.describe(activity.From), a.describe(activity.To))
-	if len(activity.Tags) == 0 {
-		a.printf("There were none. To look further back, add --from -6h.")
-		return nil
-	}
-	shown, newest := view.Shown(activity, earlier, int(f.tags))
-	total, untaggedSince := len(activity.Tags), view.UntaggedSince(activity, newest)
-	activity.Tags = shown
-	a.printChart(activity)
-	a.printOnsets(shown, earlier)
-	if total > len(shown) {
-		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(total-len(shown), "tag"), total)
-	}
+	newest := printActivity(a, spans, activity, earlier, int(f.tags))
 	switch {
+	case len(activity.Tags) == 0:
+		a.printf("To look further back, add --from -6h, or --backup URL for what has left the window.")
 	case len(newest) == 1 && newest[0].Tag == "":
 		a.printf("\nThe writer that appeared last has no tag. To see what undoing its writes would change:")
 	case len(newest) == 1:
@@ -89,17 +93,33 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 		a.printf("\nThe deploy that appeared last has %s, of which %s came last. To see what undoing one would change:", text.Count(len(newest), "tag"), view.Tag(newest[0].Tag))
 	}
 	for _, tag := range newest[:min(len(newest), int(f.tags))] {
-		filter := client.Filter{Tags: []string{tag.Tag}}
-		if tag.Tag == "" {
-			filter = client.Filter{Untagged: true}
-		}
-		a.printf("  %s", a.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: filter}))
+		a.printf("  %s", a.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: view.OnlyTag(tag.Tag)}))
 	}
-	if untaggedSince {
+	if view.UntaggedSince(activity, newest) {
 		a.printf("There have also been writes without a tag since then, and a new writer among those cannot be told from the old ones.")
 	}
 	return nil
 }
+
+// printActivity charts up to n tags, and returns the newest as view.Shown does.
+func printActivity(a *app, spans []client.Span, activity client.Activity, earlier view.Earlier, n int) []client.TagActivity {
+	a.printf("Writes to %s\n  from %s\n  to   %s\n", view.Spans(spans, len(spans)), a.describe(activity.From), a.describe(activity.To))
+	total := len(activity.Tags)
+	if total == 0 {
+		a.printf("There were none.")
+		return nil
+	}
+	shown, newest := view.Shown(activity, earlier, n)
+	activity.Tags = shown
+	a.printChart(activity)
+	a.printOnsets(shown, earlier)
+	if total > len(shown) {
+		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(total-len(shown), "tag"), total)
+	}
+	return newest
+}
+
+func chartColumns(a *app) int { return min(max(columns(a.rawStdout)-labelWidth-4, 20), 90) }
 
 func (a *app) fetchActivity(ctx context.Context, spans []client.Span, f *activityFlags) (client.Activity, error) {
 	from, to, err := a.interval(ctx, f.from, f.to)
@@ -110,7 +130,7 @@ func (a *app) fetchActivity(ctx context.Context, spans []client.Span, f *activit
 	if err != nil {
 		return client.Activity{}, err
 	}
-	chart := view.Chart{Spans: spans, From: from, To: to, Width: time.Duration(f.width), Columns: min(max(columns(a.rawStdout)-labelWidth-4, 20), 90)}
+	chart := view.Chart{Spans: spans, From: from, To: to, Width: time.Duration(f.width), Columns: chartColumns(a)}
 	return chart.Fetch(ctx, a.client, now)
 }
 

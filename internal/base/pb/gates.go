@@ -33,6 +33,8 @@ const (
 	GateReadsByRound Gate = Version6
 	// GateFormTickets is for Request.ticket. An older node would refuse it, and its listings would void none.
 	GateFormTickets Gate = Version6
+	// GateBackupHistory is for ListBackupFiles and SearchBackup. It would refuse them.
+	GateBackupHistory Gate = Version6
 	// GateGateway is for Request.token and Hello.who. It would refuse them.
 	GateGateway Gate = Version6
 )

@@ -212,6 +212,8 @@ type Request struct {
 	//	*Request_RecordRestore
 	//	*Request_GetLiveRestore
 	//	*Request_ReleaseBackups
+	//	*Request_ListBackupFiles
+	//	*Request_SearchBackup
 	//	*Request_Erase
 	//	*Request_ListErasures
 	//	*Request_ConfirmErasures
@@ -1178,6 +1180,24 @@ func (x *Request) GetReleaseBackups() *ReleaseBackups {
 	return nil
 }
 
+func (x *Request) GetListBackupFiles() *ListBackupFiles {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListBackupFiles); ok {
+			return x.ListBackupFiles
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetSearchBackup() *SearchBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_SearchBackup); ok {
+			return x.SearchBackup
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetErase() *Erase {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Erase); ok {
@@ -1618,6 +1638,14 @@ type Request_ReleaseBackups struct {
 	ReleaseBackups *ReleaseBackups `protobuf:"bytes,694,opt,name=release_backups,json=releaseBackups,proto3,oneof"`
 }
 
+type Request_ListBackupFiles struct {
+	ListBackupFiles *ListBackupFiles `protobuf:"bytes,695,opt,name=list_backup_files,json=listBackupFiles,proto3,oneof"`
+}
+
+type Request_SearchBackup struct {
+	SearchBackup *SearchBackup `protobuf:"bytes,696,opt,name=search_backup,json=searchBackup,proto3,oneof"`
+}
+
 type Request_Erase struct {
 	Erase *Erase `protobuf:"bytes,520,opt,name=erase,proto3,oneof"`
 }
@@ -1831,6 +1859,10 @@ func (*Request_GetLiveRestore) isRequest_Op() {}
 
 func (*Request_ReleaseBackups) isRequest_Op() {}
 
+func (*Request_ListBackupFiles) isRequest_Op() {}
+
+func (*Request_SearchBackup) isRequest_Op() {}
+
 func (*Request_Erase) isRequest_Op() {}
 
 func (*Request_ListErasures) isRequest_Op() {}
@@ -1928,6 +1960,8 @@ type Response struct {
 	//	*Response_FoundBackup
 	//	*Response_BackupRows
 	//	*Response_LiveRestore
+	//	*Response_BackupParts
+	//	*Response_BackupFindings
 	//	*Response_Recoveries
 	//	*Response_RecoveryStep
 	//	*Response_Written
@@ -2492,6 +2526,24 @@ func (x *Response) GetLiveRestore() *LiveRestore {
 	return nil
 }
 
+func (x *Response) GetBackupParts() *BackupParts {
+	if x != nil {
+		if x, ok := x.Result.(*Response_BackupParts); ok {
+			return x.BackupParts
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetBackupFindings() *BackupFindings {
+	if x != nil {
+		if x, ok := x.Result.(*Response_BackupFindings); ok {
+			return x.BackupFindings
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetRecoveries() *Recoveries {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Recoveries); ok {
@@ -2709,6 +2761,14 @@ type Response_LiveRestore struct {
 	LiveRestore *LiveRestore `protobuf:"bytes,692,opt,name=live_restore,json=liveRestore,proto3,oneof"`
 }
 
+type Response_BackupParts struct {
+	BackupParts *BackupParts `protobuf:"bytes,695,opt,name=backup_parts,json=backupParts,proto3,oneof"`
+}
+
+type Response_BackupFindings struct {
+	BackupFindings *BackupFindings `protobuf:"bytes,696,opt,name=backup_findings,json=backupFindings,proto3,oneof"`
+}
+
 type Response_Recoveries struct {
 	Recoveries *Recoveries `protobuf:"bytes,500,opt,name=recoveries,proto3,oneof"`
 }
@@ -2812,6 +2872,10 @@ func (*Response_FoundBackup) isResponse_Result() {}
 func (*Response_BackupRows) isResponse_Result() {}
 
 func (*Response_LiveRestore) isResponse_Result() {}
+
+func (*Response_BackupParts) isResponse_Result() {}
+
+func (*Response_BackupFindings) isResponse_Result() {}
 
 func (*Response_Recoveries) isResponse_Result() {}
 
@@ -3119,13 +3183,13 @@ var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x11backup_hold.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x14backup_history.proto\x1a\x11backup_hold.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\x0efix_work.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x89+\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x8f,\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3258,7 +3322,9 @@ const file_service_proto_rawDesc = "" +
 	"readBackup\x12?\n" +
 	"\x0erecord_restore\x18\xb4\x05 \x01(\v2\x15.ebb.v1.RecordRestoreH\x00R\rrecordRestore\x12C\n" +
 	"\x10get_live_restore\x18\xb5\x05 \x01(\v2\x16.ebb.v1.GetLiveRestoreH\x00R\x0egetLiveRestore\x12B\n" +
-	"\x0frelease_backups\x18\xb6\x05 \x01(\v2\x16.ebb.v1.ReleaseBackupsH\x00R\x0ereleaseBackups\x12&\n" +
+	"\x0frelease_backups\x18\xb6\x05 \x01(\v2\x16.ebb.v1.ReleaseBackupsH\x00R\x0ereleaseBackups\x12F\n" +
+	"\x11list_backup_files\x18\xb7\x05 \x01(\v2\x17.ebb.v1.ListBackupFilesH\x00R\x0flistBackupFiles\x12<\n" +
+	"\rsearch_backup\x18\xb8\x05 \x01(\v2\x14.ebb.v1.SearchBackupH\x00R\fsearchBackup\x12&\n" +
 	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
 	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
 	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
@@ -3271,7 +3337,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x99\x16\n" +
+	"\x02opJ\x04\b]\x10^\"\x98\x17\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3341,7 +3407,9 @@ const file_service_proto_rawDesc = "" +
 	"\ffound_backup\x18\xb2\x05 \x01(\v2\x13.ebb.v1.FoundBackupH\x00R\vfoundBackup\x126\n" +
 	"\vbackup_rows\x18\xb3\x05 \x01(\v2\x12.ebb.v1.BackupRowsH\x00R\n" +
 	"backupRows\x129\n" +
-	"\flive_restore\x18\xb4\x05 \x01(\v2\x13.ebb.v1.LiveRestoreH\x00R\vliveRestore\x125\n" +
+	"\flive_restore\x18\xb4\x05 \x01(\v2\x13.ebb.v1.LiveRestoreH\x00R\vliveRestore\x129\n" +
+	"\fbackup_parts\x18\xb7\x05 \x01(\v2\x13.ebb.v1.BackupPartsH\x00R\vbackupParts\x12B\n" +
+	"\x0fbackup_findings\x18\xb8\x05 \x01(\v2\x16.ebb.v1.BackupFindingsH\x00R\x0ebackupFindings\x125\n" +
 	"\n" +
 	"recoveries\x18\xf4\x03 \x01(\v2\x12.ebb.v1.RecoveriesH\x00R\n" +
 	"recoveries\x12B\n" +
@@ -3475,63 +3543,67 @@ var file_service_proto_goTypes = []any{
 	(*RecordRestore)(nil),         // 89: ebb.v1.RecordRestore
 	(*GetLiveRestore)(nil),        // 90: ebb.v1.GetLiveRestore
 	(*ReleaseBackups)(nil),        // 91: ebb.v1.ReleaseBackups
-	(*Erase)(nil),                 // 92: ebb.v1.Erase
-	(*ListErasures)(nil),          // 93: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 94: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 95: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 96: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 97: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 98: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 99: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 100: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 101: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 102: ebb.v1.Error
-	(*Permit)(nil),                // 103: ebb.v1.Permit
-	(*Span)(nil),                  // 104: ebb.v1.Span
-	(*GetResult)(nil),             // 105: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 106: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 107: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 108: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 109: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 110: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 111: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 112: ebb.v1.LookupResult
-	(*Policy)(nil),                // 113: ebb.v1.Policy
-	(*Pin)(nil),                   // 114: ebb.v1.Pin
-	(*Status)(nil),                // 115: ebb.v1.Status
-	(*NodeStatus)(nil),            // 116: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 117: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 118: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 119: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 120: ebb.v1.ControlResult
-	(*Job)(nil),                   // 121: ebb.v1.Job
-	(*JobList)(nil),               // 122: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 123: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 124: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 125: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 126: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 127: ebb.v1.SliceCount
-	(*StoredDraft)(nil),           // 128: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 129: ebb.v1.FixResult
-	(*UserList)(nil),              // 130: ebb.v1.UserList
-	(*User)(nil),                  // 131: ebb.v1.User
-	(*FreezeList)(nil),            // 132: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 133: ebb.v1.FeedList
-	(*CheckList)(nil),             // 134: ebb.v1.CheckList
-	(*BreakList)(nil),             // 135: ebb.v1.BreakList
-	(*ErasureList)(nil),           // 136: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 137: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 138: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 139: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 140: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 141: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 142: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 143: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 144: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 145: ebb.v1.LiveRestore
-	(*Recoveries)(nil),            // 146: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 147: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 148: ebb.v1.Written
+	(*ListBackupFiles)(nil),       // 92: ebb.v1.ListBackupFiles
+	(*SearchBackup)(nil),          // 93: ebb.v1.SearchBackup
+	(*Erase)(nil),                 // 94: ebb.v1.Erase
+	(*ListErasures)(nil),          // 95: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 96: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 97: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 98: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 99: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 100: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 101: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 102: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 103: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 104: ebb.v1.Error
+	(*Permit)(nil),                // 105: ebb.v1.Permit
+	(*Span)(nil),                  // 106: ebb.v1.Span
+	(*GetResult)(nil),             // 107: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 108: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 109: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 110: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 111: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 112: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 113: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 114: ebb.v1.LookupResult
+	(*Policy)(nil),                // 115: ebb.v1.Policy
+	(*Pin)(nil),                   // 116: ebb.v1.Pin
+	(*Status)(nil),                // 117: ebb.v1.Status
+	(*NodeStatus)(nil),            // 118: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 119: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 120: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 121: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 122: ebb.v1.ControlResult
+	(*Job)(nil),                   // 123: ebb.v1.Job
+	(*JobList)(nil),               // 124: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 125: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 126: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 127: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 128: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 129: ebb.v1.SliceCount
+	(*StoredDraft)(nil),           // 130: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 131: ebb.v1.FixResult
+	(*UserList)(nil),              // 132: ebb.v1.UserList
+	(*User)(nil),                  // 133: ebb.v1.User
+	(*FreezeList)(nil),            // 134: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 135: ebb.v1.FeedList
+	(*CheckList)(nil),             // 136: ebb.v1.CheckList
+	(*BreakList)(nil),             // 137: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 138: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 139: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 140: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 141: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 142: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 143: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 144: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 145: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 146: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 147: ebb.v1.LiveRestore
+	(*BackupParts)(nil),           // 148: ebb.v1.BackupParts
+	(*BackupFindings)(nil),        // 149: ebb.v1.BackupFindings
+	(*Recoveries)(nil),            // 150: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 151: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 152: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3622,74 +3694,78 @@ var file_service_proto_depIdxs = []int32{
 	89,  // 85: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
 	90,  // 86: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
 	91,  // 87: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
-	92,  // 88: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	93,  // 89: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	94,  // 90: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	95,  // 91: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	96,  // 92: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	97,  // 93: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	98,  // 94: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	99,  // 95: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	100, // 96: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	101, // 97: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	102, // 98: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	103, // 99: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	104, // 100: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	105, // 101: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	106, // 102: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	107, // 103: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	108, // 104: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	109, // 105: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	110, // 106: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 107: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	111, // 108: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	112, // 109: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	113, // 110: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	114, // 111: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	115, // 112: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	116, // 113: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	117, // 114: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	118, // 115: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	119, // 116: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	120, // 117: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	121, // 118: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	122, // 119: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	123, // 120: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	124, // 121: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	125, // 122: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	126, // 123: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	127, // 124: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	128, // 125: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	129, // 126: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	130, // 127: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	131, // 128: ebb.v1.Response.user:type_name -> ebb.v1.User
-	132, // 129: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	133, // 130: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	134, // 131: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
-	135, // 132: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
-	136, // 133: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	97,  // 134: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	137, // 135: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	138, // 136: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	139, // 137: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	140, // 138: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	141, // 139: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	142, // 140: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	143, // 141: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	144, // 142: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	145, // 143: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	146, // 144: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	147, // 145: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	148, // 146: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 147: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	107, // 148: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	104, // 149: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 150: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	151, // [151:151] is the sub-list for method output_type
-	151, // [151:151] is the sub-list for method input_type
-	151, // [151:151] is the sub-list for extension type_name
-	151, // [151:151] is the sub-list for extension extendee
-	0,   // [0:151] is the sub-list for field type_name
+	92,  // 88: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
+	93,  // 89: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
+	94,  // 90: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	95,  // 91: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	96,  // 92: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	97,  // 93: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	98,  // 94: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	99,  // 95: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	100, // 96: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	101, // 97: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	102, // 98: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	103, // 99: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	104, // 100: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	105, // 101: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	106, // 102: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	107, // 103: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	108, // 104: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	109, // 105: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	110, // 106: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	111, // 107: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	112, // 108: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 109: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	113, // 110: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	114, // 111: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	115, // 112: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	116, // 113: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	117, // 114: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	118, // 115: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	119, // 116: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	120, // 117: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	121, // 118: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	122, // 119: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	123, // 120: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	124, // 121: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	125, // 122: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	126, // 123: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	127, // 124: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	128, // 125: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	129, // 126: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	130, // 127: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	131, // 128: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	132, // 129: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	133, // 130: ebb.v1.Response.user:type_name -> ebb.v1.User
+	134, // 131: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	135, // 132: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	136, // 133: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	137, // 134: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	138, // 135: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	99,  // 136: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	139, // 137: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	140, // 138: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	141, // 139: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	142, // 140: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	143, // 141: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	144, // 142: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	145, // 143: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	146, // 144: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	147, // 145: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	148, // 146: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
+	149, // 147: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
+	150, // 148: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	151, // 149: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	152, // 150: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 151: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	109, // 152: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	106, // 153: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 154: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	155, // [155:155] is the sub-list for method output_type
+	155, // [155:155] is the sub-list for method input_type
+	155, // [155:155] is the sub-list for extension type_name
+	155, // [155:155] is the sub-list for extension extendee
+	0,   // [0:155] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3699,6 +3775,7 @@ func file_service_proto_init() {
 	}
 	file_audit_log_proto_init()
 	file_backup_proto_init()
+	file_backup_history_proto_init()
 	file_backup_hold_proto_init()
 	file_checks_proto_init()
 	file_clock_proto_init()
@@ -3810,6 +3887,8 @@ func file_service_proto_init() {
 		(*Request_RecordRestore)(nil),
 		(*Request_GetLiveRestore)(nil),
 		(*Request_ReleaseBackups)(nil),
+		(*Request_ListBackupFiles)(nil),
+		(*Request_SearchBackup)(nil),
 		(*Request_Erase)(nil),
 		(*Request_ListErasures)(nil),
 		(*Request_ConfirmErasures)(nil),
@@ -3868,6 +3947,8 @@ func file_service_proto_init() {
 		(*Response_FoundBackup)(nil),
 		(*Response_BackupRows)(nil),
 		(*Response_LiveRestore)(nil),
+		(*Response_BackupParts)(nil),
+		(*Response_BackupFindings)(nil),
 		(*Response_Recoveries)(nil),
 		(*Response_RecoveryStep)(nil),
 		(*Response_Written)(nil),

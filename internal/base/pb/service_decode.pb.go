@@ -670,6 +670,20 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.ReleaseBackups).decode(d.delimited(), borrow))
+		case 695:
+			v, ok := m.Op.(*Request_ListBackupFiles)
+			if !ok {
+				v = new(Request_ListBackupFiles)
+				m.Op = v
+			}
+			d.check(orNew(&v.ListBackupFiles).decode(d.delimited(), borrow))
+		case 696:
+			v, ok := m.Op.(*Request_SearchBackup)
+			if !ok {
+				v = new(Request_SearchBackup)
+				m.Op = v
+			}
+			d.check(orNew(&v.SearchBackup).decode(d.delimited(), borrow))
 		case 520:
 			v, ok := m.Op.(*Request_Erase)
 			if !ok {
@@ -1092,6 +1106,20 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.LiveRestore).decode(d.delimited(), borrow))
+		case 695:
+			v, ok := m.Result.(*Response_BackupParts)
+			if !ok {
+				v = new(Response_BackupParts)
+				m.Result = v
+			}
+			d.check(orNew(&v.BackupParts).decode(d.delimited(), borrow))
+		case 696:
+			v, ok := m.Result.(*Response_BackupFindings)
+			if !ok {
+				v = new(Response_BackupFindings)
+				m.Result = v
+			}
+			d.check(orNew(&v.BackupFindings).decode(d.delimited(), borrow))
 		case 500:
 			v, ok := m.Result.(*Response_Recoveries)
 			if !ok {

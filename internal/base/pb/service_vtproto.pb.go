@@ -854,6 +854,24 @@ func (m *Request_ReleaseBackups) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_ListBackupFiles) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_ListBackupFiles)(nil)
+	}
+	r := new(Request_ListBackupFiles)
+	r.ListBackupFiles = m.ListBackupFiles.CloneVT()
+	return r
+}
+
+func (m *Request_SearchBackup) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_SearchBackup)(nil)
+	}
+	r := new(Request_SearchBackup)
+	r.SearchBackup = m.SearchBackup.CloneVT()
+	return r
+}
+
 func (m *Request_Erase) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Erase)(nil)
@@ -1399,6 +1417,24 @@ func (m *Response_LiveRestore) CloneVT() isResponse_Result {
 	}
 	r := new(Response_LiveRestore)
 	r.LiveRestore = m.LiveRestore.CloneVT()
+	return r
+}
+
+func (m *Response_BackupParts) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_BackupParts)(nil)
+	}
+	r := new(Response_BackupParts)
+	r.BackupParts = m.BackupParts.CloneVT()
+	return r
+}
+
+func (m *Response_BackupFindings) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_BackupFindings)(nil)
+	}
+	r := new(Response_BackupFindings)
+	r.BackupFindings = m.BackupFindings.CloneVT()
 	return r
 }
 
@@ -3590,6 +3626,48 @@ func (m *Request_ReleaseBackups) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_ListBackupFiles) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ListBackupFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListBackupFiles != nil {
+		size, err := m.ListBackupFiles.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_SearchBackup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_SearchBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SearchBackup != nil {
+		size, err := m.SearchBackup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_CancelTxn) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4896,6 +4974,48 @@ func (m *Response_LiveRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_BackupParts) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_BackupParts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BackupParts != nil {
+		size, err := m.BackupParts.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_BackupFindings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_BackupFindings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.BackupFindings != nil {
+		size, err := m.BackupFindings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xc2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6374,6 +6494,30 @@ func (m *Request_ReleaseBackups) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_ListBackupFiles) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListBackupFiles != nil {
+		l = m.ListBackupFiles.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_SearchBackup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SearchBackup != nil {
+		l = m.SearchBackup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_CancelTxn) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7088,6 +7232,30 @@ func (m *Response_LiveRestore) SizeVT() (n int) {
 	_ = l
 	if m.LiveRestore != nil {
 		l = m.LiveRestore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_BackupParts) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BackupParts != nil {
+		l = m.BackupParts.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_BackupFindings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BackupFindings != nil {
+		l = m.BackupFindings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

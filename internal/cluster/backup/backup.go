@@ -15,6 +15,7 @@
 // claim.go keeps other clusters out, chain_check.go looks for lost files, and expire.go deletes the old backups that holds.go lets go.
 // plan.go decides what a restore needs, and load.go is each founder's part. inspect.go lists and verifies.
 // For a restore into a running cluster, find.go and rows.go read some spans as of a moment, and live_restores.go records the progress.
+// history_files.go and history.go search the backups for old writes.
 package backup
 
 import (

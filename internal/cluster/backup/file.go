@@ -94,6 +94,8 @@ type fileReader struct {
 	index pb.BackupIndex
 	// whole is set if the file is small.
 	whole []byte
+	// work, if set, pays for decoding and visiting each block.
+	work *budget.Work
 }
 
 func (d Destination) openFile(ctx context.Context, f *pb.BackupFile) (*fileReader, error) {
@@ -170,6 +172,7 @@ func (r *fileReader) eachBlock(ctx context.Context, wanted func(*pb.BackupIndex_
 		if err != nil {
 			return err
 		}
+		r.work.Resume()
 		block := new(pb.BackupBlock)
 		if raw, err = s2.Decode(raw[:cap(raw)], packed); err == nil {
 			err = pb.CheckKnown(block, raw)
@@ -183,6 +186,7 @@ func (r *fileReader) eachBlock(ctx context.Context, wanted func(*pb.BackupIndex_
 		if err := visit(block, len(packed)); err != nil {
 			return err
 		}
+		r.work.Step()
 	}
 	return nil
 }

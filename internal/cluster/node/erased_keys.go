@@ -21,7 +21,7 @@ func (m *member) hasMissedErasures(req *pb.Request) bool {
 	if erased := m.known.Load().Erased; req.HiddenErasures <= erased.GetCountFrom()+uint32(len(erased.GetEntries())) {
 		return false
 	}
-	return kinds.Of(req).Sender == kinds.Users && req.GetHello() == nil || req.GetReadBackup() != nil
+	return kinds.Of(req).Sender == kinds.Users && req.GetHello() == nil || req.GetReadBackup() != nil || req.GetSearchBackup() != nil
 }
 
 // Erasures returns what the node has heard of the erasures.

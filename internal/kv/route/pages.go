@@ -176,7 +176,7 @@ func (s *scan) history(ctx context.Context) error {
 			earliest = max(page.Earliest, s.pin.from.Load())
 			s.query = &pb.Page{Spans: s.query.Spans, Query: &pb.Page_History{History: &pb.HistoryQuery{Earliest: earliest, Transactions: s.query.GetHistory().Transactions}}}
 		}
-		if !s.deliver(&pb.PageResult{At: s.at, Count: page.Count, Versions: page.Versions}) {
+		if !s.deliver(&pb.PageResult{At: s.at, Count: page.Count, Versions: page.Versions, Earliest: page.Earliest}) {
 			return nil
 		}
 		if len(page.Versions) == 0 && !page.More {

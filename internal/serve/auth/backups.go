@@ -10,6 +10,8 @@ func init() {
 	allow[pb.Request_InspectBackup](rule{check: admin})
 	allow[pb.Request_FindBackup](rule{check: admin})
 	allow[pb.Request_ReadBackup](rule{check: admin})
+	allow[pb.Request_ListBackupFiles](rule{check: admin})
+	allow[pb.Request_SearchBackup](rule{check: admin})
 	allow[pb.Request_RecordRestore](rule{check: admin})
 	allow[pb.Request_GetLiveRestore](rule{check: admin})
 	allow[pb.Request_Restore](rule{check: admin})

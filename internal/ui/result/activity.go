@@ -43,3 +43,23 @@ func ActivityOf(a client.Activity, earlier view.Earlier) Activity {
 		return tag
 	})}
 }
+
+// BackupActivity is an Activity that has looked into the backups.
+type BackupActivity struct {
+	Activity
+	Deletions []Deletion `json:"deletions" doc:"The transactions in the backups that deleted most keys, the largest first."`
+}
+
+// Deletion is a transaction that deleted keys.
+type Deletion struct {
+	At          client.Timestamp     `json:"at"`
+	Tag         string               `json:"tag"`
+	User        string               `json:"user"`
+	Transaction client.TransactionID `json:"transaction"`
+	Keys        uint64               `json:"keys"`
+}
+
+// DeletionOf converts one.
+func DeletionOf(d client.Deletion) Deletion {
+	return Deletion{d.At, d.Tag, d.User, d.Transaction, d.Keys}
+}

@@ -189,3 +189,11 @@ func Users(tag client.TagActivity) string {
 	}
 	return some(names, len(tag.Users))
 }
+
+// OnlyTag returns the filter that chooses a tag's writes, or for "" those without one.
+func OnlyTag(tag string) client.Filter {
+	if tag == "" {
+		return client.Filter{Untagged: true}
+	}
+	return client.Filter{Tags: []string{tag}}
+}
