@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
 )
 
 // saying returns an error if the command's output has this text.
@@ -72,4 +74,24 @@ func TestErasedKeysAreNotCalledAbsentOrOutside(t *testing.T) {
 	s.run("ebb transactions --all --only-tag bad").says("1 key that cannot be listed: erased keys")
 	s.run("ebb rewind --all --only-tag bad --no-counters --dry-run --taken-back").says("1 key that cannot be listed: erased keys")
 	s.advised(s.exits(2, "ebb rewind --prefix a --only-tag bad --no-counters --yes").lacks("t/ada")).lacks("outside the spans")
+}
+
+func TestAdviceCountsWhatALargeRewindWouldDiscard(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run(`seq 12000 | sed 's/.*/{"key":"k\/&","value":"bad"}/' > rows; ebb import rows --tag v2; sed s/bad/paid/ rows | ebb import --tag pay`)
+	s.run("ebb rewind --prefix k/ --only-tag v2 --dry-run").says("DISCARDS 12,000 good transactions, by pay (12,000 writes)")
+	s.run("ebb put k/new bad --tag v2; ebb rewind --prefix k/ --only-tag v2 --yes").says("what each way would lose").lacks("--dependents undo")
+}
+
+func TestAdviceKeepsRowsThatWereWrongFromTheStart(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run(`ebb check add tax --prefix invoice/ --require 'value.tax == 1'; ebb txn --tag v2 put index/1 1 put invoice/1 '{"tax": 9}'`)
+	s.eventually("ebb status | grep -q 'ebb check show tax'")
+	s.run("ebb status --check").says("BROKEN CHECKS", "1 break, the first by v2").lacks("Healthy")
+	s.run("ebb check show tax").says("wrong from the start", "--prefix invoice/ --only-tag v2", "--set").lacks("--revert")
+	for _, repair := range []string{"rewind", "fix --revert"} {
+		s.run("ebb %s --all --only-tag v2 --dry-run", repair).says("It DELETES 2 keys", "--set", "with a draft").lacks("revert only those fields")
+	}
 }

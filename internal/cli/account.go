@@ -104,7 +104,7 @@ func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.R
 		a.printf("To list them: %s", a.command("rewinds", id, "--transactions"))
 		followUps := view.FollowUps(ctx, a.client, job, plan)
 		if len(followUps) > 0 || plan.Undo != 0 && view.SeenWhole(job) {
-			a.offerFix(ctx, view.Outcome{Plan: view.SameWrites(job, plan), Account: job.Account}, nil)
+			a.offerFixes(view.FixesInstead(ctx, a.client, view.Outcome{Plan: view.SameWrites(job, plan), Account: job.Account}, nil))
 		}
 		a.printAlternatives(followUps)
 	}

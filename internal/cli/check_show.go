@@ -66,7 +66,7 @@ func (a checkCommands) print(ctx context.Context, c client.Check) error {
 	a.printWriters(ctx, c)
 	if c.Breaks > 0 {
 		a.printFirstBreaks(ctx, c)
-		a.printRepairs(c)
+		a.printRepairs(ctx, c)
 	}
 	return nil
 }
@@ -107,7 +107,7 @@ func (a checkCommands) printFirstBreaks(ctx context.Context, c client.Check) {
 	a.printf("To list them all: %s", a.commandOn(c.Name, "check", "breaks"))
 }
 
-func (a checkCommands) printRepairs(c client.Check) {
+func (a checkCommands) printRepairs(ctx context.Context, c client.Check) {
 	a.printf("")
 	breakers := view.Breakers(c)
 	for _, w := range breakers[:min(len(breakers), shownRepairs)] {
@@ -117,13 +117,8 @@ func (a checkCommands) printRepairs(c client.Check) {
 		case c.Require == "":
 			a.printf("To preview taking back what %s has written since its first break:\n  %s", view.Tag(w.Tag), a.previewCommand(plan))
 		default:
-			revert := client.FixPlan{Spans: plan.Spans, To: plan.To, Filter: plan.Filter, Revert: new(client.Revert)}
-			a.printf("To preview reverting what %s has changed since its first break:\n  %s", view.Tag(w.Tag), a.command(append(a.fixArgs(revert), "--dry-run")...))
+			a.offerFixes(view.FixesOfBreaks(ctx, a.client, c, w))
 		}
-	}
-	if c.Require != "" {
-		set := slices.Concat([]string{"fix"}, spanArgs(c.Spans), []string{"--where", "!(" + c.Require + ")", "--set", "FIELD=EXPR", "--dry-run"})
-		a.printf("If the rows must stay, as numbered invoices must, compute their right values instead:\n  %s", a.command(set...))
 	}
 	a.printf("Once it is repaired, end the alert:\n  %s", a.commandOn(c.Name, "check", "clear"))
 }

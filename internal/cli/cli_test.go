@@ -75,7 +75,7 @@ func TestStatusOfAThousandNodesFitsAScreen(t *testing.T) {
 	for _, kind := range []string{"range_unavailable", "node_down", "under_replicated"} {
 		s.Problems = append(s.Problems, slices.Repeat([]client.Problem{{Kind: kind, Message: "message"}}, 50)...)
 	}
-	out := printed(func(a *app) { _ = a.printStatus(s, nil, nil) })
+	out := printed(func(a *app) { _ = a.printStatus(s, nil, nil, nil) })
 	if strings.Count(out, "\n") > 35 || !strings.HasPrefix(out, "PROBLEMS\n  range unavailable") ||
 		!strings.Contains(out, "666 of 1,000 up") || !strings.Contains(out, "0 of 334") || !strings.Contains(out, "and 45 more") {
 		t.Error(out)
@@ -201,7 +201,7 @@ func TestStatusKeepsANodesCountOfFurtherProblems(t *testing.T) {
 }
 
 func TestStatusGivesNoAgeOfAnUnknownWindow(t *testing.T) {
-	if got := printed(func(a *app) { _ = a.printStatus(client.Status{Now: 1.8e15}, nil, nil) }); strings.Contains(got, "readable from") {
+	if got := printed(func(a *app) { _ = a.printStatus(client.Status{Now: 1.8e15}, nil, nil, nil) }); strings.Contains(got, "readable from") {
 		t.Errorf("status says:\n%s", got)
 	}
 }

@@ -48,6 +48,7 @@ written over them. A fix changes only the damaged fields. It shows a preview and
                 write changed the same field.
   --set         Computes a field of each row that --where matches, from key, value and old.
   --apply FILE  Commits the transactions that a program has drafted. Each requires that what it read is unchanged.
+                Use a draft when the damage has spread to other keys. Each client's draft has a commit of its own too.
 
 A fix never overwrites a write that it did not see, and what it does not touch keeps its bytes. It runs on the
 nodes, and commits at one timestamp, with the tag fix:ID. ebb rewinds lists it, and ebb undo takes it back.
@@ -222,11 +223,21 @@ func (a *app) readDraft(path, encoding string) (*client.Draft, error) {
 	return draft, nil
 }
 
-// fixArgs returns the arguments of the command that runs a revert.
+// fixArgs returns the arguments of the command that runs a revert, or a set that a person is to complete.
 func (a *app) fixArgs(plan client.FixPlan) []string {
 	choice := plan.Choice()
 	choice.Dependents = client.KeepDependents
-	args := append(append([]string{"fix"}, a.planArgs(choice)[1:]...), "--revert")
+	args := append([]string{"fix"}, a.planArgs(choice)[1:]...)
+	if len(plan.Spans) == 0 {
+		args = slices.Insert(args, 1, "--prefix", "PREFIX")
+	}
+	if plan.Set != nil && plan.Set.Where != "" {
+		args = append(args, "--where", plan.Set.Where)
+	}
+	if plan.Set != nil {
+		return append(args, "--set", "FIELD=EXPR")
+	}
+	args = append(args, "--revert")
 	for _, field := range plan.Revert.Fields {
 		args = append(args, "--field", field)
 	}

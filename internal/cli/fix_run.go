@@ -1,12 +1,10 @@
 package cli
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -182,8 +180,9 @@ func (a *app) printFixAdvice(ctx context.Context, p *client.FixPreview) {
 		a.printf("To list what stays, run this again with --dry-run --conflicts.")
 	}
 	outcome := view.FixOutcome{Plan: p.Plan, Account: p.Account}
-	for _, alt := range view.FixAlternatives(ctx, p) {
-		a.printf("%s:\n  %s", alt.Why, a.command(append(a.fixArgs(alt.Plan), "--dry-run")...))
+	a.offerFixes(view.FixAlternatives(ctx, p))
+	if p.Plan.Set != nil && p.Account.Writes() > 0 {
+		a.printf("%s", view.Spread)
 	}
 	if outcome.Count(client.Overwritten, client.NoFields) > 0 && p.Plan.Revert != nil {
 		a.printf("What cannot be reverted can be corrected, with --set or a draft.")
@@ -193,14 +192,12 @@ func (a *app) printFixAdvice(ctx context.Context, p *client.FixPreview) {
 	}
 }
 
-// offerFix follows the account of a rewind or an undo, if a fix would lose less. p is its preview, or nil once it has committed.
-func (a *app) offerFix(ctx context.Context, outcome view.Outcome, p *client.Preview) {
-	deletesDocuments := p != nil && slices.ContainsFunc(p.Samples, func(c client.Change) bool { return !c.After.Exists && bytes.HasPrefix(c.Before.Value, []byte("{")) })
-	if revert := view.RevertInstead(ctx, a.client, outcome); revert != nil {
-		a.printf("%s:\n  %s", revert.Why, a.command(append(a.fixArgs(revert.Plan), "--dry-run")...))
-	}
-	if outcome.Plan.Undo == 0 && (outcome.Account.Kept > 0 || deletesDocuments && outcome.Counted()) {
-		a.printf("To correct values that were wrong from the start, and lose no write, see --set and --apply in `ebb help fix`.")
+// offerFixes prints the commands that preview some fixes.
+func (a *app) offerFixes(all []view.FixAlternative) {
+	for _, alt := range all {
+		if a.printf("%s:\n  %s", alt.Why, a.command(append(a.fixArgs(alt.Plan), "--dry-run")...)); alt.Plan.Set != nil {
+			a.printf("%s See `ebb help fix`.", view.Spread)
+		}
 	}
 }
 

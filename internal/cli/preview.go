@@ -193,15 +193,17 @@ func (a *app) printAdvice(ctx context.Context, p *client.Preview) {
 		name := fmt.Sprintf("repair-%08x", crc32.ChecksumIEEE([]byte(strings.Join(chosen, "\x00"))))
 		a.printf("Stop those writes first:\n  %s", a.command(slices.Concat([]string{"freeze", "add", name}, chosen)...))
 	}
+	a.offerFixes(view.FixesInstead(ctx, a.client, outcome, p))
 	if outcome.Listed() > 0 && p.Refusal == nil {
 		a.printf("List the %s:\n  %s --transactions", text.Count(outcome.Listed(), "transaction"), a.previewCommand(p.Plan))
 	}
 	a.printNotLookedFor(p, outcome)
 	a.printLowered(p)
-	if p.Refusal == nil {
-		a.offerFix(ctx, outcome, p)
-	}
-	a.printAlternatives(view.WeighedAlternatives(ctx, a.client, p))
+	_ = a.stdout.Flush()
+	progress := a.busy("Counting what other ways would lose")
+	alternatives := view.WeighedAlternatives(ctx, a.client, p)
+	progress.stop()
+	a.printAlternatives(alternatives)
 }
 
 // printNotLookedFor points to the list of good writes that relied on the damage. Only a rewind with a filter has one.

@@ -41,7 +41,7 @@ others' adds stay on top. A later transaction builds on a chosen one if it puts 
 the chosen one wrote. --dependents says what happens then:
 
   keep   Both stay, so no good write is lost. This is the default.
-  undo   Both are taken back, so no bad write stays.
+  undo   Both are taken back, so no bad write stays, and those good ones are lost.
   cut    Each key is decided by itself, which can leave part of a transaction.
 
 A counter that is set back issues its numbers twice, so every rewind leaves those of ebb settings --counters. Until

@@ -42,7 +42,7 @@ func statusCommand(a *app) *cobra.Command {
 				return err
 			}
 			harmful := slices.DeleteFunc(slices.Clone(status.Problems), client.Problem.Harmless)
-			if err = a.printStatus(status, a.feedsFor(ctx, status), a.backupsFor(ctx, status)); err == nil && check && len(harmful) > 0 {
+			if err = a.printStatus(status, a.feedsFor(ctx, status), a.backupsFor(ctx, status), view.BrokenChecks(ctx, a.client, status)); err == nil && check && len(harmful) > 0 {
 				err = errors.New(text.Count(len(harmful), "problem"))
 			}
 			return err
@@ -53,7 +53,7 @@ func statusCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func statusJSON(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob) object {
+func statusJSON(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob, broken []client.Check) object {
 	problems, nodes := []object{}, []object{}
 	for _, p := range s.Problems {
 		problems = append(problems, object{"kind": p.Kind, "message": p.Message, "range": p.Range, "node": p.Node})
@@ -66,16 +66,21 @@ func statusJSON(s client.Status, feeds []client.NamedFeed, backups []client.Back
 		"ranges": s.Ranges, "unavailable": s.Unavailable, "under_replicated": s.UnderReplicated, "cluster_version": s.ClusterVersion,
 		"feeds": result.Each(feeds, result.FeedOf), "backups": result.Each(backups, result.BackupJobOf),
 		"to_copy_bytes": s.ToCopy, "copy_time_left_s": s.CopyTimeLeft.Seconds(),
-		"timekeepers": timekeepersJSON(s.Timekeepers),
+		"timekeepers": timekeepersJSON(s.Timekeepers), "broken_checks": result.Each(broken, result.CheckOf),
 	}, s.Policy.Settings)
 }
 
-func (a *app) printStatus(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob) error {
+func (a *app) printStatus(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob, broken []client.Check) error {
 	if a.json {
-		return a.printJSON(statusJSON(s, feeds, backups))
+		return a.printJSON(statusJSON(s, feeds, backups, broken))
 	}
 	a.setClock(s.Now)
-	a.printProblems(s.Problems)
+	if len(broken) > 0 {
+		printBrokenChecks(a, broken)
+	}
+	if len(s.Problems) > 0 || len(broken) == 0 {
+		a.printProblems(s.Problems)
+	}
 	s.Nodes = slices.DeleteFunc(s.Nodes, func(n client.NodeStatus) bool { return view.Gone(n.Node) })
 	all := view.TotalOf(s.Nodes)
 	t := a.table()
@@ -115,6 +120,17 @@ func (a *app) printStatus(s client.Status, feeds []client.NamedFeed, backups []c
 	}
 	a.printZones(s.Nodes)
 	return nil
+}
+
+// printBrokenChecks is apart from the problems, since wrong data does not make it unsafe to stop a node.
+func printBrokenChecks(a *app, broken []client.Check) {
+	a.printf("BROKEN CHECKS")
+	t := a.table()
+	for _, c := range broken {
+		t.row("  "+text.Value(c.Name), view.Broken(c, a.showSecond)+":", a.commandOn(c.Name, "check", "show"))
+	}
+	t.flush()
+	a.printf("")
 }
 
 // printProblems keeps the order given, which is worst first.

@@ -57,7 +57,10 @@ func Duration(d time.Duration) string {
 
 // Rough shows d with no more precision than a person wants.
 func Rough(d time.Duration) string {
+	const day = 24 * time.Hour
 	switch size := d.Abs(); {
+	case size >= 10*day:
+		return fmt.Sprintf("%dd", d.Round(day)/day)
 	case size >= time.Hour:
 		d = d.Round(time.Minute)
 	case size >= 10*time.Second:

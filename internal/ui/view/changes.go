@@ -35,7 +35,9 @@ func Phase(r client.Rewind) string {
 	if r.WaitingForRange != 0 && !r.Ended() && !strings.HasPrefix(r.Detail, "waiting for range") {
 		s += fmt.Sprintf(", waiting for range %d", r.WaitingForRange)
 	}
-	if r.Detail != "" {
+	if strings.HasPrefix(r.Detail, s+" by ") {
+		return text.Message(r.Detail)
+	} else if r.Detail != "" {
 		s += ": " + text.Message(r.Detail)
 	}
 	return s

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -109,4 +110,24 @@ func BreakWords(b client.Break) string {
 // Breakers returns those of a check's writers that have broken it.
 func Breakers(c client.Check) []client.CheckWriter {
 	return slices.DeleteFunc(slices.Clone(c.Writers), func(w client.CheckWriter) bool { return w.Breaks == 0 })
+}
+
+// BrokenChecks returns those that the user may see. It gives up soon, since the status is wanted most when things fail.
+func BrokenChecks(ctx context.Context, db *client.Client, status client.Status) []client.Check {
+	if status.MayBeStale() || !pb.GateChecks.OpenAt(uint32(status.ClusterVersion)) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	checks, _ := client.ChecksOf(db).List(ctx)
+	return slices.DeleteFunc(checks, func(c client.Check) bool { return c.Breaks == 0 })
+}
+
+// Broken says how often a check has been broken, and by whom first.
+func Broken(c client.Check, show func(client.Timestamp) string) string {
+	words := text.Count(c.Breaks, "break")
+	if breakers := Breakers(c); len(breakers) > 0 {
+		words += fmt.Sprintf(", the first by %s at %s", Tag(breakers[0].Tag), show(breakers[0].First))
+	}
+	return words
 }

@@ -249,15 +249,22 @@ func FieldChanges(before, after client.Version, longest int) string {
 // FixAlternative is another fix that is worth a preview.
 type FixAlternative struct {
 	// Why is a sentence without its full stop.
-	Why  string
+	Why string
+	// Plan may be one for a person to complete: its Set then has no Assignments, and it may have no Spans.
 	Plan client.FixPlan
 }
 
-// FixAlternatives returns the fixes that would revert more of what a preview leaves, going by its first conflicts.
+// FixAlternatives returns the fixes that would delete less than a revert's preview, or revert more of what it leaves, going by its first conflicts.
 func FixAlternatives(ctx context.Context, p *client.FixPreview) (all []FixAlternative) {
 	const searched = 200
-	if p.Plan.Revert == nil || p.Account.Kept == 0 {
+	if p.Plan.Revert == nil {
 		return nil
+	}
+	if p.Account.Deletes > 0 {
+		all = append(all, keepCreated(p.Plan.Choice(), p.Account.Deletes))
+	}
+	if p.Account.Kept == 0 {
+		return all
 	}
 	offer := func(why string, change func(*client.FixPlan)) {
 		plan := p.Plan

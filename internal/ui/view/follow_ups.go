@@ -26,6 +26,16 @@ func FollowUps(ctx context.Context, db *client.Client, r client.Rewind, plan cli
 	if len(offers) == 0 || !SeenWhole(r) || overtaken(ctx, db, r, plan.Spans) {
 		return nil
 	}
+	limit := adviceTime
+	if r.Account.Kept > mostWeighed {
+		limit = 0
+	}
+	offers, whole := weigh(ctx, db, offers, limit)
+	if !whole && len(offers) == 0 {
+		same := SameWrites(r, plan)
+		same.MaxDiscards = nil
+		return []Alternative{{"See how those that stay could be repaired, and what each way would lose", same}}
+	}
 	return offers
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
@@ -13,79 +12,116 @@ import (
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
-// The offer to discard is previewed only for a rewind of up to mostWeighed writes that has not committed, so that advice never
-// slows a repair. Otherwise it is made without its figures.
 const (
+	// adviceTime bounds what is looked up only for the sake of advice.
+	adviceTime = 3 * time.Second
+	// weighTime bounds the preview that counts what the offer to discard would lose. It is as long as a rewind's own.
+	weighTime = time.Minute
+	// Once a rewind has committed, that preview is made only if it kept at most so many transactions, so that it does not delay the report.
 	mostWeighed = 10_000
-	adviceTime  = 3 * time.Second
 )
 
-// discardOffer begins the one offer that loses good writes.
-const discardOffer = "Take back those that stay too, which DISCARDS "
+// discardOffer begins the one offer that loses good writes. It is never made without saying which.
+const discardOffer = "Take back those that stay too"
 
-// discardsIn words that offer from what is known of the rewind that keeps those writes. p may be nil.
-func discardsIn(a client.Account, p *client.Preview) string {
-	words := discardOffer + "every good transaction that has since put or deleted their keys"
-	if len(a.Holding) > 0 {
-		words += " in " + Prefixes(a.Holding)
-	}
-	if words += ", and all that built on those"; p != nil {
-		if writers := goodWriters(p, "key", func(c client.Counts) uint64 { return c.Conflicts }); writers != "" {
-			words += ". The last to write their keys were " + writers
-		}
-	}
-	return words
+// WeighedAlternatives returns a preview's Alternatives. The one that discards good transactions says how many and whose, or is left out.
+func WeighedAlternatives(ctx context.Context, db *client.Client, kept *client.Preview) []Alternative {
+	all, _ := weigh(ctx, db, Outcome{Plan: kept.Plan, Account: kept.Account}.Alternatives(kept), weighTime)
+	return all
 }
 
-// WeighedAlternatives returns a preview's Alternatives. If it can, the one that discards good transactions says how many, and whose.
-func WeighedAlternatives(ctx context.Context, db *client.Client, kept *client.Preview) []Alternative {
-	ctx, cancel := context.WithTimeout(ctx, adviceTime)
+// weigh completes the offer to discard, if there is one. It reports false if it has had to drop it.
+func weigh(ctx context.Context, db *client.Client, all []Alternative, limit time.Duration) (_ []Alternative, whole bool) {
+	i := slices.IndexFunc(all, func(alt Alternative) bool { return alt.Why == discardOffer })
+	if i < 0 {
+		return all, true
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	all := Outcome{Plan: kept.Plan, Account: kept.Account}.Alternatives(kept)
-	for i, alt := range all {
-		if kept.Total.Discarded+kept.Total.Conflicts+kept.Account.Kept > mostWeighed || !strings.HasPrefix(alt.Why, discardOffer) {
-			continue
+	plan := all[i].Plan
+	plan.MayEstimate = true // the discarded writes are counted exactly all the same
+	p, err := db.Preview(ctx, plan)
+	if err != nil {
+		return slices.Delete(all, i, i+1), false
+	}
+	if p.Close(); p.Account.Discarded == 0 {
+		all[i].Why += ", which discards no good transaction"
+	} else {
+		writers := goodWriters(p)
+		all[i].Why += ", which DISCARDS " + text.Count(p.Account.Discarded, "good transaction") + ", by " + cmp.Or(writers, "writers with the chosen tags")
+	}
+	return all, true
+}
+
+// goodWriters names the tags that a preview does not choose, and whose writes it discards.
+func goodWriters(p *client.Preview) string {
+	byTag := client.Filter{Tags: p.Filter.Tags, TagPrefixes: p.Filter.TagPrefixes, Untagged: p.Filter.Untagged}
+	good := slices.DeleteFunc(slices.Clone(p.Tags), func(t client.TagCounts) bool {
+		return t.Discarded == 0 || !byTag.Empty() && byTag.Matches(t.Tag, "", 0)
+	})
+	slices.SortStableFunc(good, func(a, b client.TagCounts) int { return cmp.Compare(b.Discarded, a.Discarded) })
+	var names []string
+	for _, t := range good[:min(len(good), shownNames)] {
+		names = append(names, fmt.Sprintf("%s (%s)", Tag(t.Tag), text.Count(t.Discarded, "write")))
+	}
+	return some(names, len(good))
+}
+
+// FixesInstead returns the fixes that may lose less than a rewind or an undo, the likeliest first. The outcome's plan must have its To.
+// p is its preview, or nil once it has committed. They are not previewed, which would take longer than the rewind.
+func FixesInstead(ctx context.Context, db *client.Client, o Outcome, p *client.Preview) (all []FixAlternative) {
+	if o.Plan.Undo == 0 && o.Plan.Filter.Empty() || p != nil && p.Refusal != nil {
+		return nil
+	}
+	revert, reverts := revertInstead(ctx, db, o)
+	if p != nil && o.Plan.Undo == 0 && p.Total.Deleted > 0 {
+		all = append(all, keepCreated(o.Plan, p.Total.Deleted))
+		if reverts && p.Total.Changed > 0 { // otherwise a revert would only delete them too
+			all = append(all, revert)
 		}
-		p, err := db.Preview(ctx, alt.Plan)
-		if err != nil {
-			continue
-		}
-		if p.Close(); p.Account.Discarded > 0 {
-			writers := goodWriters(p, "write", func(c client.Counts) uint64 { return c.Discarded })
-			all[i].Why = discardOffer + text.Count(p.Account.Discarded, "good transaction") + ", by " + cmp.Or(writers, "writers with the chosen tags")
+	} else if reverts {
+		if all = append(all, revert); o.Plan.Undo == 0 {
+			all = append(all, FixAlternative{"If the values were wrong from the start, compute the right ones, which loses no write", setOf(o.Plan)})
 		}
 	}
 	return all
 }
 
-// goodWriters names the tags that a preview does not choose, and of which it counts something.
-func goodWriters(p *client.Preview, noun string, count func(client.Counts) uint64) string {
-	byTag := client.Filter{Tags: p.Filter.Tags, TagPrefixes: p.Filter.TagPrefixes, Untagged: p.Filter.Untagged}
-	good := slices.DeleteFunc(slices.Clone(p.Tags), func(t client.TagCounts) bool {
-		return count(t.Counts) == 0 || !byTag.Empty() && byTag.Matches(t.Tag, "", 0)
-	})
-	slices.SortStableFunc(good, func(a, b client.TagCounts) int { return cmp.Compare(count(b.Counts), count(a.Counts)) })
-	var names []string
-	for _, t := range good[:min(len(good), shownNames)] {
-		names = append(names, fmt.Sprintf("%s (%s)", Tag(t.Tag), text.Count(count(t.Counts), noun)))
-	}
-	return some(names, len(good))
+// keepCreated is the offer to correct the keys that taking back some writes would delete.
+func keepCreated(r client.RewindPlan, deleted uint64) FixAlternative {
+	const why = "It DELETES %s that those transactions created. If they must stay, as numbered invoices must, correct their values instead, which loses no write"
+	return FixAlternative{fmt.Sprintf(why, text.Count(deleted, "key")), setOf(r)}
 }
 
-// RevertInstead returns the fix to try on what a rewind or an undo keeps, or nil. The outcome's plan must have its To.
-// It does not preview that fix, which would take longer than the rewind.
-func RevertInstead(ctx context.Context, db *client.Client, o Outcome) *FixAlternative {
+// setOf leaves the fields to a person, and in place of all keys the prefix too, since one expression fits only one kind of row.
+func setOf(r client.RewindPlan) client.FixPlan {
+	plan := FixOf(r)
+	if plan.Set = new(client.Set); slices.ContainsFunc(plan.Spans, client.Span.IsAll) {
+		plan.Spans = nil
+	}
+	return plan
+}
+
+// Spread follows the offer or the preview of a fix that computes fields.
+const Spread = "That changes only those rows. If other keys were worked out from them, such as postings or balances, correct all together with a draft instead."
+
+// FixOf returns a plan that chooses the same writes as a rewind, and has yet to say how to fix them.
+func FixOf(r client.RewindPlan) client.FixPlan {
+	return client.FixPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, IgnoreAlwaysLeave: r.IgnoreAlwaysLeave, NoCounters: len(r.NotCounters) > 0}
+}
+
+// revertInstead returns the revert to try on what a rewind or an undo keeps, if there is one.
+func revertInstead(ctx context.Context, db *client.Client, o Outcome) (_ FixAlternative, ok bool) {
 	if o.Account.Kept == 0 {
-		return nil
+		return FixAlternative{}, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, adviceTime)
 	defer cancel()
-	r := o.Plan
-	plan := client.FixPlan{Spans: r.Spans, To: r.To, Filter: r.Filter, Leave: r.Leave, IgnoreAlwaysLeave: r.IgnoreAlwaysLeave, NoCounters: len(r.NotCounters) > 0, Revert: &client.Revert{}}
-	if r.Undo != 0 {
+	r, plan := o.Plan, FixOf(o.Plan)
+	if plan.Revert = new(client.Revert); r.Undo != 0 {
 		undone, err := db.GetRewind(ctx, r.Undo)
 		if err != nil || undone.Fix == nil {
-			return nil
+			return FixAlternative{}, false
 		}
 		plan.Spans, plan.To, plan.Filter = undone.Spans, undone.At-1, client.Filter{Tags: []string{pb.FixTag(undone.ID)}}
 		if reverted := undone.Fix.Plan.Revert; reverted != nil {
@@ -95,5 +131,31 @@ func RevertInstead(ctx context.Context, db *client.Client, o Outcome) *FixAltern
 			plan.Revert.Additive = append(plan.Revert.Additive, "value")
 		}
 	}
-	return &FixAlternative{"If the values are JSON objects, revert only the fields that those transactions changed, which loses no later write", plan}
+	return FixAlternative{"If they overwrote fields of JSON values, revert only those fields, which loses no later write", plan}, true
+}
+
+// FixesOfBreaks returns the fixes of what a writer has done to a check of rows. Rows that it created have no earlier value to go back to,
+// and a revert would delete them. So it offers a revert only if the writer's first break overwrote a row, or that cannot be told.
+func FixesOfBreaks(ctx context.Context, db *client.Client, c client.Check, w client.CheckWriter) (all []FixAlternative) {
+	revert, set := FixOf(w.Choice()), FixOf(w.Choice())
+	revert.Revert, set.Spans, set.Set = new(client.Revert), c.Spans, &client.Set{Where: "!(" + c.Require + ")"}
+	if createdFirstBreak(ctx, db, c, w) {
+		return []FixAlternative{{fmt.Sprintf("%s created rows that were wrong from the start. Compute their right values, which loses no write", Tag(w.Tag)), set}}
+	}
+	return []FixAlternative{
+		{fmt.Sprintf("Revert the fields that %s has changed since its first break, which loses no later write", Tag(w.Tag)), revert},
+		{"If their earlier values are not right either, compute the right ones", set},
+	}
+}
+
+func createdFirstBreak(ctx context.Context, db *client.Client, c client.Check, w client.CheckWriter) bool {
+	ctx, cancel := context.WithTimeout(ctx, adviceTime)
+	defer cancel()
+	for b, err := range client.ChecksOf(db).Breaks(ctx, c.Name, client.BreakOptions{From: w.First - 1, Until: w.First, Tag: w.Tag, Untagged: w.Tag == "", Limit: 1}) {
+		if err == nil {
+			before, _, err := db.GetMany(ctx, [][]byte{b.Key}, b.At-1)
+			return err == nil && !before[0].Exists
+		}
+	}
+	return false
 }

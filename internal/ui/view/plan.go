@@ -209,7 +209,7 @@ type Alternative struct {
 }
 
 // Alternatives returns the plans that would answer what the account and the preview have found,
-// the most pressing first. Once the rewind has committed there is no preview, and each repairs what is left.
+// the most pressing first. They must be weighed before they are shown. Once the rewind has committed there is no preview, and each repairs what is left.
 func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	if p != nil && p.NeedsConsent() {
 		accepted := o.Plan
@@ -252,11 +252,11 @@ func (o Outcome) Alternatives(p *client.Preview) (all []Alternative) {
 	case p == nil:
 		offer("See whether an outbox holds them, which can be left", func(*client.RewindPlan) {})
 	default:
-		why := fmt.Sprintf("If %s is an outbox or the like, with no data to repair, leave it as it is", strings.Join(prefixNames(spans), " or "))
+		why := fmt.Sprintf("If %s is an outbox or the like, and neither data to repair nor an index of it, leave it as it is", strings.Join(prefixNames(spans), " or "))
 		offer(why, func(plan *client.RewindPlan) { plan.Leave = slices.Concat(plan.Leave, spans) })
 	}
 	if o.Account.Kept > 0 {
-		offer(discardsIn(o.Account, p), func(plan *client.RewindPlan) {
+		offer(discardOffer, func(plan *client.RewindPlan) {
 			// A window of one timestamp would be taken for the name of one transaction.
 			if plan.Dependents = client.UndoDependents; p != nil && p.Earlier == 0 && plan.Filter.Until == plan.To+1 && !plan.Filter.ByID() {
 				plan.To--

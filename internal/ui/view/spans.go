@@ -5,6 +5,7 @@ package view
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -130,6 +131,14 @@ func Without(these, those []client.Span) (rest []client.Span) {
 		rest = append(rest, span)
 	}
 	return rest
+}
+
+// NotLeft drops the spans that are wholly left, so that a sentence does not name one and then take it back. It keeps them if that is all.
+func NotLeft(spans, leave []client.Span) []client.Span {
+	if len(spans) > confirmedSpans || Covers(leave, spans) {
+		return spans
+	}
+	return slices.DeleteFunc(slices.Clone(spans), func(s client.Span) bool { return Covers(leave, []client.Span{s}) })
 }
 
 // PinnedByName returns the spans that people's pins keep readable at a timestamp. They may overlap.
