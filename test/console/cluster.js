@@ -56,13 +56,16 @@ function launch(...args) {
   return { child, stop: () => (child.kill(), ended) };
 }
 
-/** Starts a cluster of one node with TLS and logins, on which the command runs as root. */
-export async function startSecureCluster() {
+/**
+ * Starts a cluster of one node with TLS and logins, on which the command runs as root.
+ * @param {string[]} counters the flags that declare them
+ */
+export async function startSecureCluster(counters = ["--no-counters"]) {
   const [certs, address] = [join(scratch, "certs"), `127.0.0.1:${await freePorts(1)}`];
   commandWith()(["certs", "--dir", certs, "--hosts", "127.0.0.1"]);
   const { stop } = launch("node", "--data", join(scratch, "secure"), "--listen", address, "--certs", join(certs, "node"), "--log-level", "error");
   const ebb = commandWith("--endpoints", address, "--ca", join(certs, "ca.crt"), "--token-file", join(certs, "root.token"));
-  ebb(["init", "--no-counters"]);
+  ebb(["init", ...counters]);
   return { url: `https://${address}/`, ebb, stop };
 }
 

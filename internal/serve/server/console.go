@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/auth"
@@ -41,9 +42,15 @@ func (f *front) connect(r *http.Request) console.Login {
 	login := console.Login{DB: client.Over(sched.Real, f.networkFor(session), client.Options{Endpoints: []string{f.address}})}
 	if u, err := session.User(); err == nil {
 		login.User, login.NoRepairs = u.Name, len(u.Keys(pb.Grant_HISTORY))+len(u.Keys(pb.Grant_REWIND)) == 0
-		for _, span := range u.Keys(pb.Grant_REWIND) {
-			login.Rewindable = append(login.Rewindable, client.Span{Start: span.Start, End: span.End})
-		}
+		login.Rewindable, login.Writable = spansOf(u.Keys(pb.Grant_REWIND)), spansOf(u.Keys(pb.Grant_WRITE))
+		login.Admin = u.Can(pb.Grant_ADMIN, keys.All())
 	}
 	return login
+}
+
+func spansOf(set []*pb.Span) (spans []client.Span) {
+	for _, span := range set {
+		spans = append(spans, client.Span{Start: span.Start, End: span.End})
+	}
+	return spans
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
-// shownBreaks is how many of a check's breaks its page lists.
-const shownBreaks = 50
+// A check's page lists so many of its breaks, and about so many fixes.
+const shownBreaks, shownRepairs = 50, 6
 
 type checkCard struct {
 	Name, State, Rule, Freezes, Existing string
@@ -19,6 +19,9 @@ type checkCard struct {
 	Breaks                               link
 	// Clear is nil unless there is something to clear, and the user may rewind the check's keys.
 	Clear *link
+	// Repairs and Remove are set on a check's own page.
+	Repairs []alternative
+	Remove  *link
 }
 
 // breaker is one writer of one check.
@@ -35,6 +38,8 @@ func (v *visit) breaker(c client.Check, w client.CheckWriter) breaker {
 	b := breaker{CheckWriter: w, Check: c.Name, Page: v.Link("checks").With("name", text.Value(c.Name)), Since: v.moment(w.First), Until: v.moment(w.Last), Held: v.moment(w.FrozenAt)}
 	if b.Repair = planLink(w.Choice()); view.RepairOfWriter(w) != 0 {
 		b.Repair = v.Link(fmt.Sprint("rewinds/", view.RepairOfWriter(w)))
+	} else if c.Require != "" && v.Param("name") == "" { // which fix loses least is worked out there
+		b.Repair = b.Page
 	}
 	return b
 }
@@ -58,6 +63,9 @@ func (v *visit) checks() error {
 	for i, c := range all {
 		cards[i] = v.checkCard(c)
 	}
+	if len(name) > 0 {
+		cards[0].Repairs, cards[0].Remove = v.repairsOf(all[0], &cards[0]), new(cards[0].Breaks)
+	}
 	if err := v.add("checkList", cards); err != nil || len(name) == 0 || len(all[0].Writers) == 0 {
 		return err
 	}
@@ -76,6 +84,19 @@ func (v *visit) checkCard(c client.Check) checkCard {
 		card.Clear = new(card.Breaks.To("checks/clear"))
 	}
 	return card
+}
+
+// repairsOf returns the fixes for the first writers that broke a check of rows, and has their buttons lead to the likeliest.
+func (v *visit) repairsOf(c client.Check, card *checkCard) (all []alternative) {
+	for i, w := range c.Writers {
+		if c.Require != "" && w.Breaks > 0 && view.RepairOfWriter(w) == 0 && len(all) < shownRepairs {
+			fixes := fixAlternatives(view.FixesOfBreaks(v.ctx, v.db, c, w))
+			if all = append(all, fixes...); len(fixes) > 0 {
+				card.Writers[i].Repair = fixes[0].Link
+			}
+		}
+	}
+	return all
 }
 
 type breakRow struct {

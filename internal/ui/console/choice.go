@@ -77,14 +77,34 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 	if v.Param("preview") != "" {
 		return v.savedPlan()
 	}
-	if plan.Dependents, err = v.dependents(); err != nil {
+	dependents, err := v.dependents()
+	if err != nil {
 		return plan, err
-	}
-	plan.AcceptOldHistory = v.Param("acceptold") == "1"
-	if v.Param("undo") != "" {
+	} else if v.Param("undo") != "" {
 		plan.Undo, err = rewindID(v.Param("undo"))
-		return plan, err
+	} else {
+		plan, err = v.choice()
 	}
+	plan.Dependents, plan.AcceptOldHistory = dependents, v.Param("acceptold") == "1"
+	switch f := plan.Filter; {
+	case err != nil || plan.Undo != 0:
+		return plan, err
+	case v.expression("where") != "" && v.Page.Name != "plan": // only that page applies it
+		return plan, mistakef("start a rewind from its preview")
+	case f.List != nil || v.expression("where") != "":
+	case plan.To == 0 && !f.NamesTags():
+		return plan, errNoTime
+	case f.Until != 0 && f.Until <= plan.To:
+		return plan, mistakef("“Up to” must be after the time to go back to")
+	case f.Empty() && plan.Dependents != client.KeepDependents:
+		return plan, mistakef("without a tag, a user or an end, every write since that time is discarded, so there are no dependents to choose for")
+	}
+	plan.MaxDiscards, err = v.limit("most")
+	return plan, err
+}
+
+// choice returns the keys, the times and the filter, which a fix has too.
+func (v *visit) choice() (plan client.RewindPlan, _ error) {
 	var errs [7]error
 	var prefixes, ranges []client.Span
 	plan.Spans, errs[0] = v.chosenSpans()
@@ -105,21 +125,7 @@ func (v *visit) plan() (plan client.RewindPlan, err error) {
 		}
 		plan = plan.Only(id)
 	}
-	switch f := plan.Filter; {
-	case cmp.Or(errs[:]...) != nil:
-		return plan, cmp.Or(errs[:]...)
-	case v.expression("where") != "" && v.Page.Name != "plan": // only that page applies it
-		return plan, mistakef("start a rewind from its preview")
-	case f.List != nil || v.expression("where") != "":
-	case plan.To == 0 && !f.NamesTags():
-		return plan, errNoTime
-	case f.Until != 0 && f.Until <= plan.To:
-		return plan, mistakef("“Up to” must be after the time to go back to")
-	case f.Empty() && plan.Dependents != client.KeepDependents:
-		return plan, mistakef("without a tag, a user or an end, every write since that time is discarded, so there are no dependents to choose for")
-	}
-	plan.MaxDiscards, err = v.limit("most")
-	return plan, err
+	return plan, cmp.Or(errs[:]...)
 }
 
 // planLink returns the address of a plan's preview.

@@ -1,4 +1,4 @@
-// Package console is the web console, in which support finds damage, looks at the past and rewinds.
+// Package console is the web console, in which support finds damage, looks at the past and repairs it.
 //
 // Pages are rendered on the node from what the Go client returns, so they have the commands' logic
 // and the caller's rights. A page's address says all that it shows: the console keeps no state.
@@ -37,6 +37,9 @@ type Login struct {
 	User string
 	// Rewindable is the keys that they may rewind and freeze, so that a page need not offer what would be refused.
 	Rewindable []client.Span
+	// Writable is the keys that they may write, and Admin says that they administer all keys.
+	Writable []client.Span
+	Admin    bool
 	// NoRepairs says that they may neither rewind any key nor preview that.
 	NoRepairs bool
 }
@@ -85,6 +88,9 @@ func Routes(connect Connect) []Route {
 		{"GET /console/rewind/keys", c.handler(page{"planned", "What the rewind would change", "rewind", (*visit).planned})},
 		{"GET /console/rewind/transactions", c.handler(page{"planned", "What the rewind would do to transactions", "rewind", (*visit).plannedTransactions})},
 		{"POST /console/rewinds", c.handler(page{"refusal", "Start a rewind", "rewind", (*visit).start})},
+		{"GET /console/fix", c.handler(page{"fix", "Fix", "fix", (*visit).previewFix})},
+		{"GET /console/fix/keys", c.handler(page{"plannedFix", "What the fix would change", "fix", (*visit).plannedFix})},
+		{"POST /console/fixes", c.handler(page{"refusal", "Start a fix", "fix", (*visit).startFix})},
 		{"GET /console/rewinds", c.handler(page{"log", "Rewind log", "log", (*visit).rewinds})},
 		{"GET /console/rewinds/{id}", c.handler(page{"job", "Rewind", "log", (*visit).job})},
 		{"GET /console/rewinds/{id}/progress", c.handler(page{"job", "Rewind", "log", (*visit).progress})},
@@ -94,6 +100,11 @@ func Routes(connect Connect) []Route {
 		{"POST /console/freezes/release", c.handler(page{"refusal", "Release a freeze", "freezes", (*visit).unfreeze})},
 		{"GET /console/checks", c.handler(page{"checks", "Checks", "checks", (*visit).checks})},
 		{"POST /console/checks/clear", c.handler(page{"refusal", "Clear a check", "checks", (*visit).clearCheck})},
+		{"GET /console/checks/new", c.handler(page{"newCheck", "Declare a check", "checks", (*visit).previewCheck})},
+		{"POST /console/checks", c.handler(page{"refusal", "Declare a check", "checks", (*visit).addCheck})},
+		{"POST /console/checks/remove", c.handler(page{"refusal", "Remove a check", "checks", (*visit).removeCheck})},
+		{"GET /console/counters", c.handler(page{"counters", "Counters", "checks", (*visit).counters})},
+		{"POST /console/counters", c.handler(page{"refusal", "Declare counters", "checks", (*visit).declareCounters})},
 		{"GET /console/health", c.handler(page{"health", "Health", "health", (*visit).health})},
 		{"GET /console/static/{file}", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			http.ServeFileFS(w, r, files, path.Join("static", path.Base(r.PathValue("file"))))

@@ -9,7 +9,8 @@ import (
 )
 
 // listDoubts shows the good transactions whose conditions would now fail, and leads to a rewind of them all.
-func (v *visit) listDoubts(find func() (client.Doubts, error)) error {
+// That leaves the keys that the first rewind, whose plan is given, leaves.
+func (v *visit) listDoubts(first client.RewindPlan, find func() (client.Doubts, error)) error {
 	skip, err := strconv.Atoi(cmp.Or(v.Param("skip"), "0"))
 	if err != nil || skip < 0 {
 		return mistakef("%q is not a number of transactions", v.Param("skip"))
@@ -27,7 +28,7 @@ func (v *visit) listDoubts(find func() (client.Doubts, error)) error {
 		if shown["Rows"], err = v.transactionRows(view.Doubted(page, skip), nil); err != nil || len(doubts.Transactions) == 0 {
 			return shown, err
 		}
-		plan := client.RewindPlan{Spans: doubts.Searched}
+		plan := client.RewindPlan{Spans: doubts.Searched, Leave: first.Leave, IgnoreAlwaysLeave: first.IgnoreAlwaysLeave, NotCounters: first.NotCounters}
 		if len(plan.Spans) == 0 {
 			plan.Spans = []client.Span{client.All()}
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -31,6 +32,7 @@ type health struct {
 	Matching int
 	Search   string
 	Picks    link
+	Broken   []alternative
 }
 
 type problemKind struct {
@@ -60,6 +62,9 @@ func (v *visit) health() error {
 		}
 		h := healthOf(status, strings.TrimSpace(v.Param("node")))
 		h.From, h.Picks = v.moment(status.Earliest), v.Carry("")
+		for _, c := range view.BrokenChecks(v.ctx, v.db, status) {
+			h.Broken = append(h.Broken, alternative{text.Value(c.Name) + ": " + view.Broken(c, v.show), v.Link("checks").With("name", text.Value(c.Name))})
+		}
 		return h, nil
 	})
 }

@@ -4,17 +4,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -26,22 +22,15 @@ const (
 	pinTimeout  = time.Second
 )
 
-// phrase returns what must be typed to confirm a plan.
-func phrase(plan client.RewindPlan) string {
-	if plan.Undo != 0 {
-		return fmt.Sprint("undo ", plan.Undo)
-	}
-	// The form gives each span in its shortest words, so their order there is by kind.
-	words := planLink(plan).Query()
-	if arg := cmp.Or(words.Get("prefix"), words.Get("key"), words.Get("range")); arg != "" && len(arg) <= 60 {
-		return arg
-	}
-	return "rewind"
-}
-
 func (v *visit) preview() error {
 	if _, ok, err := v.times("at", "upto"); !ok {
 		return err
+	}
+	if id := v.Param("preview"); id != "" {
+		if _, err := v.db.Fixes().Saved(v.ctx, id); err == nil {
+			v.redirect(v.Here().To("fix"))
+			return nil
+		}
 	}
 	named := len(v.Link("", "prefix", "key", "range", "all").query) > 0
 	if v.Param("undo")+v.Param("preview") == "" && (!named || len(v.Link("", "at", "tag", "tagprefix", "transaction", "list", "where").query) == 0) {
@@ -107,12 +96,13 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 		Preview: p, Extent: view.Extent(p), Scope: view.AllSpans(p.Spans),
 		Back: v.moment(p.To), AsOf: v.moment(p.At), Began: v.moment(view.BeganAfter(v.ctx, v.db, p.To)), Tally: v.tally(p.Summary, rewindStyle),
 		Keys: self.To("rewind/keys").With("until", p.At.String()), Listed: self.To("rewind/transactions").With("until", p.At.String()),
-		Allowed: v.mayRewind(p.Spans), Form: self.With("nonce", rand.Text()), Phrase: phrase(p.Plan),
+		Allowed: v.mayRewind(p.Spans), Form: self.With("nonce", rand.Text()).With("previewed", p.At.String()), Phrase: phrase(p.Plan, "rewind"),
 	}
 	if d.Outcome, err = view.OutcomeOf(v.ctx, v.db, p.Plan, p.Account, false); err != nil {
 		return d, err
 	}
-	d.Alternatives, d.Cautions = alternatives(view.WeighedAlternatives(v.ctx, v.db, p)), view.Cautions(p)
+	d.Alternatives = append(fixAlternatives(view.FixesInstead(v.ctx, v.db, d.Outcome, p)), alternatives(view.WeighedAlternatives(v.ctx, v.db, p))...)
+	d.Cautions = view.Cautions(p)
 	// Wider spans would take in the transactions of every conflict there, and not only those of the keys that were ticked.
 	if id, err := rewindID(v.Param("ticked")); err == nil && p.Refusal != nil && p.Account.Outside > 0 {
 		d.Alternatives = []alternative{{"Choose from the list of transactions instead, which takes each back with all its keys", v.jobLink(id).Without("key").With("transactions", "1")}}
@@ -122,7 +112,7 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 		d.Overridable = !view.Covers(policy.CounterSpans(), p.AlwaysLeft)
 	}
 	if p.Plan.Undo == 0 {
-		d.Scope = view.AllSpans(p.Plan.Spans)
+		d.Scope = view.AllSpans(view.NotLeft(p.Plan.Spans, slices.Concat(p.Plan.Leave, p.AlwaysLeft)))
 	}
 	if !p.Plan.Filter.Empty() {
 		d.Chosen, d.Dependents = view.Chosen(p.Plan.Filter, v.show), view.Dependents(p.Plan.Dependents)
@@ -132,9 +122,6 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	}
 	if d.Saved, _ = view.Save(v.ctx, p); d.Saved != "" { // without an id it can still be confirmed
 		d.After = v.Link("", "prefix", "key", "range").With("after", d.Saved)
-	}
-	if p.Plan.Undo != 0 {
-		d.Form = d.Form.With("previewed", p.At.String())
 	}
 	if seen := p.Confirmed().Seen; seen != nil {
 		d.Form = d.Form.With("seen", seen.At.String()).With("unseen", strconv.FormatUint(seen.MostUnseen, 10))
@@ -153,20 +140,14 @@ func (v *visit) describePreview(p *client.Preview) (d previewed, err error) {
 	return d, err
 }
 
-// pinName is the same for every preview of one plan by one user, so that reloading renews a pin and confirming finds it.
-func (v *visit) pinName(plan client.RewindPlan) string {
-	sum := sha256.Sum256([]byte(planLink(plan).With("login", v.User).String()))
-	return fmt.Sprintf("preview/console-%x", sum[:8])
-}
-
 // hold pins the history that a preview's rewind needs. It returns when the pin ends, or nil if there is none.
 func (v *visit) hold(p *client.Preview) *moment {
 	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
 	defer cancel()
-	pin, err := v.db.Pin(ctx, v.pinName(p.Plan), slices.Concat(p.Spans, p.Plan.Leave), p.To, previewLife)
+	pin, err := v.db.Pin(ctx, v.pinName(planLink(p.Plan)), slices.Concat(p.Spans, p.Plan.Leave), p.To, previewLife)
 	partly := errors.Is(err, client.ErrTooOld) && len(p.Plan.Leave) > 0
 	if partly { // the preview has done without the left keys' history
-		pin, err = v.db.Pin(ctx, v.pinName(p.Plan), view.Without(p.Spans, p.Plan.Leave), p.To, previewLife)
+		pin, err = v.db.Pin(ctx, v.pinName(planLink(p.Plan)), view.Without(p.Spans, p.Plan.Leave), p.To, previewLife)
 	}
 	if err != nil {
 		return nil
@@ -215,7 +196,7 @@ func (v *visit) plannedTransactions() error {
 		return err
 	}
 	if v.Param("doubtful") != "" {
-		return v.listDoubts(func() (client.Doubts, error) { return v.db.PlanDoubts(v.ctx, plan, asOf) })
+		return v.listDoubts(plan, func() (client.Doubts, error) { return v.db.PlanDoubts(v.ctx, plan, asOf) })
 	}
 	return v.listTransactions(nil, func(o client.TransactionOptions) iter.Seq2[client.Transaction, error] {
 		return v.db.PlanTransactions(v.ctx, plan, asOf, o)
@@ -235,55 +216,31 @@ func (v *visit) seen() (*client.Seen, error) {
 	return &client.Seen{At: at, MostUnseen: most}, nil
 }
 
-// overtakingUndo returns the id of an undo of the same rewind that has committed since the form's preview, or 0.
-// The form is then stale or sent twice, and its user is shown that undo instead.
-func (v *visit) overtakingUndo(plan client.RewindPlan) (uint64, error) {
-	previewed, err := v.exact("previewed")
-	// A form that brings a ticket was checked as that was issued, and a listing now would void it.
-	if relay := route.TicketRelayOf(v.ctx); previewed == 0 || plan.Undo == 0 || relay != nil && relay.Held != 0 {
-		return 0, err
-	}
-	undos, err := view.Undos(v.ctx, v.db, client.Rewind{ID: plan.Undo})
-	if i := slices.IndexFunc(undos, func(u view.Undo) bool { return u.Undoes == plan.Undo && u.At > previewed }); i >= 0 {
-		return undos[i].ID, nil
-	}
-	return 0, err
-}
-
 func (v *visit) start() error {
 	plan, err := v.plan()
 	if err != nil {
 		return err
 	}
-	switch plan.Reason = strings.TrimSpace(v.Param("reason")); {
+	switch {
 	case v.Param("nonce") == "" || plan.Undo == 0 && plan.To == 0:
 		return mistakef("start a rewind from its preview")
 	case plan.Dependents == client.UndoDependents && plan.MaxDiscards == nil:
 		return mistakef("say how many other transactions it may discard; nothing was changed")
-	case plan.Reason == "":
-		return mistakef("give a reason; nothing was changed")
-	case v.Param("confirm") != phrase(plan):
-		return mistakef("type %s to confirm; nothing was changed", phrase(plan))
 	}
-	if plan.Seen, err = v.seen(); err != nil {
+	if plan.Reason, err = v.confirmedReason(phrase(plan, "rewind")); err != nil {
 		return err
 	}
-	if undo, err := v.overtakingUndo(plan); err != nil || undo != 0 {
-		if err == nil {
-			v.redirect(v.jobLink(undo))
-		}
+	previewed, badTime := v.exact("previewed")
+	if plan.Seen, err = v.seen(); cmp.Or(err, badTime) != nil {
+		return cmp.Or(err, badTime)
+	}
+	if sent, err := v.showEarlier(previewed, func(r client.Rewind) bool { return v.sameRewind(r, plan) }); sent || err != nil {
 		return err
 	}
-	// A form that is sent twice starts one rewind.
-	token := sha256.Sum256([]byte(planLink(plan).With("nonce", v.Param("nonce")).String()))
-	plan.Token = string(token[:])
+	plan.Token = v.token(planLink(plan))
 	job, err := v.db.StartRewind(v.ctx, plan)
-	if err != nil {
-		return err
+	if err == nil {
+		v.started(job, planLink(plan))
 	}
-	ctx, cancel := context.WithTimeout(v.ctx, pinTimeout)
-	defer cancel()
-	_ = v.db.Unpin(ctx, v.pinName(plan)) // the job has its own, and if this fails the preview's expires
-	v.redirect(v.jobLink(job.ID))
-	return nil
+	return err
 }

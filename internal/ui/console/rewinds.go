@@ -37,11 +37,16 @@ func (v *visit) jobLink(id uint64) link { return v.Carry("rewinds/" + strconv.Fo
 func (v *visit) record(r client.Rewind) record {
 	var troubles []trouble
 	for _, s := range r.Setbacks {
-		troubles = append(troubles, trouble{v.moment(s.At), view.Setback(s)})
+		troubles = append(troubles, trouble{v.moment(s.At), plain(view.Setback(s))})
 	}
 	shown := record{
-		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), Left: view.LeftScope(r), State: view.Phase(r),
+		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), Left: view.LeftScope(r), State: plain(view.Phase(r)),
 		Asked: v.moment(r.Requested), Back: v.moment(r.To), Committed: v.moment(r.At), Running: !r.Committed() && !r.Ended(),
+	}
+	if r.SpanCount == len(r.Spans) {
+		r.Spans = view.NotLeft(r.Spans, r.Leave)
+		r.SpanCount = len(r.Spans)
+		shown.Scope = view.Scope(r)
 	}
 	if r.Fix != nil {
 		shown.Does = strings.Join(view.FixClauses(r.Fix.Plan, v.show), ", ")
@@ -110,6 +115,8 @@ type jobHead struct {
 	Again *link
 	// Drift says how it differs from the saved preview that it carried out.
 	Drift []string
+	// Repeated says that the user has just confirmed its plan again.
+	Repeated bool
 }
 
 // job shows a rewind's progress, or its result.
@@ -126,14 +133,19 @@ func (v *visit) job() error {
 		return err
 	}
 	if r.Fix != nil {
-		return v.add("fixRecord", head)
+		if err := v.add("fixRecord", head); err != nil || v.Param("keys")+v.Param("conflicts") == "" {
+			return err
+		}
+		return v.listFix(r.Fix.Plan, func(o client.FixChangeOptions) *client.Listing[client.FixChange] {
+			return v.db.Fixes().Changes(v.ctx, r.ID, o)
+		})
 	}
 	if err := v.add("record", head); err != nil || !r.Committed() {
 		return err
 	}
 	switch {
 	case v.Param("transactions") != "" && v.Param("doubtful") != "":
-		return v.listDoubts(func() (client.Doubts, error) { return v.db.RewindDoubts(v.ctx, r.ID) })
+		return v.listDoubts(view.PlanOf(r), func() (client.Doubts, error) { return v.db.RewindDoubts(v.ctx, r.ID) })
 	case v.Param("transactions") != "":
 		var again *client.RewindPlan
 		if head.Allowed && view.SeenWhole(r) && !head.Undone && r.Undoes == 0 && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
@@ -160,7 +172,7 @@ type undoRow struct {
 }
 
 func (v *visit) jobHead(r client.Rewind) (h jobHead, err error) {
-	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans), Drift: view.Drift(r)}
+	h = jobHead{Job: v.record(r), Allowed: !r.Partial && v.mayRewind(r.Spans), Drift: view.Drift(r), Repeated: v.Param("again") != ""}
 	h.Progress, h.Cancel = link{path: h.Job.Link.path + "/progress"}, h.Job.Link.To(h.Job.Link.path+"/cancel")
 	if r.Phase == client.Failed && r.Fix == nil && view.SeenWhole(r) && len(r.Spans) <= linkedSpans && r.ListedKeys == 0 {
 		h.Again = new(planLink(view.PlanOf(r)))
@@ -189,7 +201,12 @@ func (v *visit) result(r client.Rewind, head jobHead) error {
 	}
 	account := map[string]any{"Outcome": outcome, "Listed": self.With("transactions", "1"), "Keys": self.With("keys", "1")}
 	if head.Allowed {
-		account["Alternatives"] = alternatives(view.FollowUps(v.ctx, v.db, r, outcome.Plan))
+		followUps := alternatives(view.FollowUps(v.ctx, v.db, r, outcome.Plan))
+		if len(followUps) > 0 || r.Undoes != 0 && view.SeenWhole(r) {
+			left := view.Outcome{Plan: view.SameWrites(r, outcome.Plan), Account: r.Account}
+			followUps = append(fixAlternatives(view.FixesInstead(v.ctx, v.db, left, nil)), followUps...)
+		}
+		account["Alternatives"] = followUps
 	}
 	if err := v.add("account", account); err != nil {
 		return err

@@ -89,18 +89,22 @@ type tick struct {
 type mark struct {
 	record
 	X, BackTo float64
-	// Circle is where its number is, which is at X unless another's is.
-	Circle float64
+	// Circle is where its number is, which is at X unless another's is. Narrow is the same on a phone, or below 0 if there is no room.
+	Circle, Narrow float64
 }
 
 // spreadCircles moves apart the circles of rewinds that committed close together, and keeps them on the chart.
 func spreadCircles(marks []mark) {
-	const width = 2.5
+	const width, narrowWidth, narrowMost = 2.5, 12, 9
 	slices.SortStableFunc(marks, func(a, b mark) int { return cmp.Compare(b.X, a.X) })
-	right := 100.0
+	right, narrowRight := 100.0, 100.0
 	for i := range marks {
-		marks[i].Circle = max(min(marks[i].X, right), width*float64(len(marks)-1-i))
-		right = marks[i].Circle - width
+		m := &marks[i]
+		m.Circle = max(min(m.X, right), width*float64(len(marks)-1-i))
+		if m.Narrow = -1; i < narrowMost {
+			m.Narrow = max(min(m.X, narrowRight), narrowWidth*float64(min(len(marks), narrowMost)-1-i))
+		}
+		right, narrowRight = m.Circle-width, m.Narrow-narrowWidth
 	}
 }
 

@@ -24,6 +24,7 @@ var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"bytes":        text.Bytes,
 	"value":        text.Value[string],
 	"prose":        text.Message,
+	"pieces":       piecesOf,
 	"tag":          view.Tag,
 	"effect":       view.Effect,
 	"keys":         func(n uint64) string { return text.Count(n, "key") },
@@ -48,6 +49,10 @@ type visit struct {
 	Page       page
 	User       string
 	Rewindable []client.Span
+
+	// writable and admin are as in Login.
+	writable []client.Span
+	admin    bool
 
 	ctx  context.Context
 	db   *client.Client
@@ -83,7 +88,7 @@ func (c *console) handler(p page) http.Handler {
 		ctx, erased := client.WatchErased(ctx)
 		v := &visit{Page: p, ctx: ctx, erased: erased, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
 		login := c.connect(r)
-		v.db, v.User, v.Rewindable = login.DB, login.User, login.Rewindable
+		v.db, v.User, v.Rewindable, v.writable, v.admin = login.DB, login.User, login.Rewindable, login.Writable, login.Admin
 		if !login.NoRepairs {
 			v.uploads = &c.uploads
 		}
@@ -229,7 +234,7 @@ var failures = []failure{
 	{kind: client.ErrDenied, status: http.StatusForbidden, Title: "You do not have the right to do this"},
 	{kind: client.ErrUnauthenticated, status: http.StatusForbidden, Title: "Your login is no longer valid"},
 	{kind: client.ErrNotFound, status: http.StatusNotFound, Title: "Not found"},
-	{kind: client.ErrRefused, status: http.StatusConflict, Title: "This rewind would be refused"},
+	{kind: client.ErrRefused, status: http.StatusConflict, Title: "This repair would be refused"},
 	{kind: client.ErrConflict, status: http.StatusConflict, Title: "That is not possible now"},
 	{kind: client.ErrUnknownOutcome, status: http.StatusGatewayTimeout, Title: "It may or may not have happened; the list of rewinds or freezes will say"},
 	{kind: client.ErrUnavailable, status: http.StatusServiceUnavailable, Title: "The cluster could not answer"},

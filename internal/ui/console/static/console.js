@@ -50,7 +50,7 @@ function carry(params) {
  * @param {URLSearchParams | FormData} params
  */
 function nameZone(params) {
-  const typed = ["at", "from", "to", "until", "upto"].some((name) => /\D/.test(String(params.get(name) ?? "")));
+  const typed = ["at", "from", "to", "until", "upto", "old"].some((name) => /\D/.test(String(params.get(name) ?? "")));
   if (typed && shownZone) params.set("zone", shownZone);
 }
 
