@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// blankAddresses runs the first incident of the guide to fixes, and returns the time before it.
+// blankAddresses has a migration blank three invoices, of which two are then written again. It returns the time before it.
 func blankAddresses(s *shell) (before string) {
 	invoice := func(n int, address, status string) string {
 		return fmt.Sprintf(`put invoice/%d '{"address": "%s", "status": "%s", "net": 1234, "tax": 246}' `, n, address, status)
@@ -24,24 +24,14 @@ const addresses = `ebb scan --prefix invoice/ --json %s | grep -o '[0-9] [A-Za-z
 
 func TestGuideToFixes(t *testing.T) {
 	t.Parallel()
-	s, _ := startCluster(t, "fee/", "invoice/", "invoice/2")
-	blankAddresses(s)
+	s, _ := startCluster(t, "fee/", "posting/")
 	s.run(`ebb put account/ada '{"owed": 30.00}'; ebb txn --tag fees-v2 put fee/7 '{"amount": 100}' put account/ada '{"owed": 130.00}'`)
-	s.run(`ebb put account/ada '{"owed": 142.50}' --tag charges-v5; ebb put invoice/4 '{"net": 1234, "tax": 2468}' --tag tax-v9`)
-	s.run(`ebb txn --tag ledger put posting/4 '{"amount": 3702}' put balance/bob 3702`)
-	guide, shown := blocks(t, "fix.md", "sh"), blocks(t, "fix.md", "")
-	if len(guide) != len(shown) {
-		t.Fatalf("the guide has %d blocks of commands and %d of output", len(guide), len(shown))
+	s.run(`ebb put account/ada '{"owed": 142.50}' --tag charges-v5; ebb txn --tag ledger put posting/4 3702 put balance/bob 3702`)
+	for _, step := range stepsOf(t, "fix.md") {
+		s.write("step.sh", step.commands)
+		showsLines(t, s.onTerminal("sh -e step.sh").answer("[y/N]", "y\n").exits(0).stdout, step.shown)
 	}
-	for i, block := range guide {
-		s.write("step.sh", block)
-		term := s.onTerminal("sh -e step.sh")
-		if strings.Contains(block, "--reason") || strings.Contains(block, "ebb undo") {
-			term.answer("[y/N]", "y\n")
-		}
-		showsLines(t, term.exits(0).stdout, shown[i])
-	}
-	s.run("ebb get account/ada; ebb get balance/bob; ebb get invoice/4").prints("{\"owed\": 42.50}\n1480\n{\"net\": 1234, \"tax\": 2468}\n")
+	s.run("ebb get account/ada; ebb get balance/bob; ebb get posting/4").prints("{\"owed\": 42.50}\n1480\n1480\n")
 	s.run("ebb fix --apply tax.jsonl --yes").says("It changes nothing")
 	s.run("ebb get balance/bob").prints("1480\n")
 }
@@ -79,7 +69,7 @@ func TestOneConflictKeepsItsTransactionUnlessThatIsCut(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t, "invoice/2")
 	blankAddresses(s)
-	s.run("ebb rewind --all --only-tag migrate-17 --dry-run").says("DISCARDS 2 good transactions", "pay (1 write)", "support (1 write)", "see --set and --apply")
+	s.run("ebb rewind --all --only-tag migrate-17 --dry-run").says("DISCARDS 2 good transactions", "pay (1 write)", "support (1 write)", "--set 'FIELD=EXPR'")
 	whole := s.run("ebb fix --all --only-tag migrate-17 --revert --yes").says("It changes nothing", "LEAVES 1 chosen transaction")
 	s.run("ebb rewinds --json").prints("")
 	s.run("ebb fix --all --only-tag migrate-17 --revert --dry-run --conflicts --json").has("conflict.reason", "with_transaction with_transaction overwritten")
@@ -92,7 +82,7 @@ func TestRewindThatKeepsDamageOffersTheRevert(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run(`ebb put a '{"to":"x"}'; ebb put a '{"to":""}' --tag v2; ebb put a '{"to":"","paid":true}' --tag pay; ebb put b '{}'; ebb put b '{"to":""}' --tag v2`)
-	offered := s.run("ebb rewind --all --only-tag v2 --yes").says("loses no later write").suggested("ebb fix")
+	offered := s.run("ebb rewind --all --only-tag v2 --yes").says("loses no later write").suggested("ebb fix --all")
 	s.run("%s --yes >/dev/null; ebb get a; ebb get b", strings.TrimSuffix(offered, " --dry-run")).prints(`{"to":"x","paid":true}` + "\n{}\n")
 }
 

@@ -29,6 +29,21 @@ func blocks(t *testing.T, page, language string) (all []string) {
 	return all
 }
 
+// step is a block of a page's commands, and the excerpt of their output that follows it.
+type step struct{ commands, shown string }
+
+func stepsOf(t *testing.T, page string) (steps []step) {
+	t.Helper()
+	commands, shown := blocks(t, page, "sh"), blocks(t, page, "")
+	if len(commands) != len(shown) || len(commands) == 0 {
+		t.Fatalf("%s has %d blocks of commands and %d of output", page, len(commands), len(shown))
+	}
+	for i := range commands {
+		steps = append(steps, step{commands[i], shown[i]})
+	}
+	return steps
+}
+
 // showsLines requires each line of a page's excerpt to be a whole line of the output, in the same order. "…" stands for any text.
 func showsLines(t *testing.T, printed, excerpt string) {
 	t.Helper()
@@ -45,7 +60,7 @@ func showsLines(t *testing.T, printed, excerpt string) {
 	}
 }
 
-// damageLedger runs the recovery guide's incident, and returns the time before it. The bad deploy issues 1042 to 1044.
+// damageLedger runs a ledger's incident, and returns the time before it. The bad deploy issues 1042 to 1044.
 // Bob pays his wrong invoice, and Ada pays more than she will owe once hers are gone.
 func damageLedger(s *shell) (before string) {
 	issue := func(tag string, n int, customer string, total int) {
@@ -68,7 +83,22 @@ const (
 	cleanLedger   = "account/ada=-6 account/bob=50 counter/invoice=1045 invoice/1041=10 invoice/1045=50 "
 )
 
-func TestRecoveryGuide(t *testing.T) {
+// ledgerRepair rewinds that incident, discards a payment, and undoes that.
+var ledgerRepair = []string{
+	"ebb pin add INC-88\nebb history invoice/1042\nebb activity",
+	"ebb freeze add INC-88 --all --only-tag deploy-4711/issue",
+	"ebb get account/ada --as-of 14:01\nebb diff --all --from 14:01 --summary",
+	"ebb settings --counters counter/",
+	"ebb rewind --all --only-tag deploy-4711/issue --dry-run",
+	"ebb rewind --all --only-tag deploy-4711/issue --reason totals",
+	"ebb rewinds 1 --transactions",
+	"ebb rewind --all --only-tag deploy-4711/issue --dependents undo --reason paid\nebb rewinds 2 --transactions --json > discarded.jsonl",
+	"ebb rewinds 1 --doubtful\nebb rewinds 1 --changes --json > changes.jsonl",
+	"ebb undo 2",
+	"ebb freeze release INC-88\nebb pin release INC-88",
+}
+
+func TestLedgerIsRewoundStepByStep(t *testing.T) {
 	t.Parallel()
 	s, _ := startWith(t, devcluster.Options{Undeclared: true, SplitKeys: [][]byte{[]byte("counter/"), []byte("invoice/"), []byte("invoice/1044")}})
 	before, _ := strconv.ParseInt(damageLedger(s), 10, 64)
@@ -81,7 +111,7 @@ func TestRecoveryGuide(t *testing.T) {
 		{[]string{"Froze all keys"}, damagedLedger},
 		{[]string{"9\nRead as of", "invoice/1042"}, damagedLedger},
 		{[]string{"Counters"}, damagedLedger},
-		{[]string{"Nothing was changed"}, damagedLedger},
+		{[]string{"It takes back 2 of 3", "later writes in invoice/ (1)", "DISCARDS 1 good transaction", "It DELETES 2 keys", "Nothing was changed"}, damagedLedger},
 		{[]string{"Rewind 1 committed, all but 1 transaction", "took back 2 of 3", "1 key below zero: account/ada", "To undo it: ebb undo 1"}, keptLedger},
 		{[]string{"\tkept\tdeploy-4711/issue\t"}, keptLedger},
 		{[]string{"and discard 1 other transaction?", "Rewind 2 committed"}, cleanLedger},
@@ -89,11 +119,7 @@ func TestRecoveryGuide(t *testing.T) {
 		{[]string{"Rewind 3 committed", "put back all 2 transactions"}, keptLedger},
 		{[]string{"Released INC-88"}, keptLedger},
 	}
-	guide, shown := blocks(t, "recovery.md", "sh"), blocks(t, "recovery.md", "")
-	if len(guide) != len(steps) || len(shown) != len(steps) {
-		t.Fatalf("the guide has %d blocks of commands and %d of output, and this test knows %d", len(guide), len(shown), len(steps))
-	}
-	for i, block := range guide {
+	for i, block := range ledgerRepair {
 		all := result{t: t, line: block}
 		for line := range strings.Lines(strings.ReplaceAll(block, "14:01", clock)) {
 			term := s.onTerminal("%s", line)
@@ -103,7 +129,6 @@ func TestRecoveryGuide(t *testing.T) {
 			all.stdout += term.exits(0).stdout
 		}
 		all.says(steps[i].says...)
-		showsLines(t, all.stdout, shown[i])
 		s.run(everything).prints(steps[i].data)
 	}
 	s.run("cat discarded.jsonl").has("fate", "discarded").has("tag", "deploy-4711/pay").
@@ -112,8 +137,45 @@ func TestRecoveryGuide(t *testing.T) {
 		has("change", "restored deleted deleted").has("discarded.0.amount", "4000 <nil> <nil>")
 }
 
+// The guide's draft is run by the tests of the Python client.
+func TestIncidentGuide(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, _ := startWithRoot(t, root, devcluster.Options{Undeclared: true, SplitKeys: [][]byte{[]byte("invoice/"), []byte("invoice/t1/2")}})
+	invoice := func(n int, address, status string) string {
+		return fmt.Sprintf(`put invoice/t1/%d '{"address": "%s", "status": "%s"}' `, n, address, status)
+	}
+	s.run(`ebb txn --tag v41 put customer/t7/ada '{}' put invoice/t7/1 '{"address": "7 Fir St"}' put seq/t7 1 put balance/t1/ada 100 %s`,
+		invoice(1, "1 Elm St", "open")+invoice(2, "2 Oak St", "open")+invoice(3, "3 Ash St", "open"))
+	s.run("ebb backup start $ROOT/billing --every 1s; ebb backup run $ROOT/billing; ebb txn del-prefix customer/t7/ del-prefix invoice/t7/")
+	s.forgetAll()
+	before := s.now()
+	s.run(`ebb put invoice/t1/4 '{"address": "4 Yew St"}' --tag invoicer-v42; ebb put quote/t1/1 '{"net": 1000, "tax": 2000}' --tag quotes-v9`)
+	s.run("ebb txn %s", invoice(1, "", "open")+invoice(2, "", "open")+invoice(3, "", "open"))
+	s.run("ebb txn --tag pay %s; ebb txn --tag support %s", invoice(2, "", "paid"), invoice(3, "9 New St", "open"))
+	s.run("ebb txn --tag fees-rerun put fee/1 5 add balance/t1/ada 5; ebb add balance/t1/ada 20 --tag ledger; ebb backup run $ROOT/billing")
+
+	asHere := strings.NewReplacer("14:01", before, "/mnt/backups", root)
+	for _, step := range stepsOf(t, "recovery.md") {
+		all := result{t: t, line: step.commands}
+		for line := range strings.Lines(asHere.Replace(step.commands)) {
+			term := s.onTerminal("%s", line)
+			if strings.Contains(line, "--reason") || strings.HasPrefix(line, "ebb undo") {
+				term.answer("[y/N]", "y\n")
+			}
+			all.stdout += term.exits(0).stdout
+		}
+		if showsLines(t, all.stdout, asHere.Replace(step.shown)); strings.Contains(step.commands, "--backup") {
+			s.run("%s", committing(all.suggested("ebb restore")))
+			s.run("ebb get balance/t1/ada").prints("120\n")
+		}
+	}
+	s.run(addresses, "").prints("1 Elm St,2 Oak St,paid,9 New St,4 Yew St,7 Fir St,")
+	s.run("ebb get quote/t1/1; ebb get customer/t7/ada; ebb get balance/t1/ada").prints("{\"net\": 1000, \"tax\": 200}\n{}\n125\n")
+}
+
 // The user of the security guide has rights over two prefixes, and none over the counter. The window passes once the pin is there.
-func TestSupportFollowsTheRecoveryGuide(t *testing.T) {
+func TestSupportRewindsTheLedgerWithRightsOverSomeKeys(t *testing.T) {
 	t.Parallel()
 	s := startSecure(t)
 	security, err := os.ReadFile("../../docs/security.md")
@@ -128,7 +190,7 @@ func TestSupportFollowsTheRecoveryGuide(t *testing.T) {
 		"ebb settings --counters counter/", "ebb settings", "14:01", before)
 	data := []string{damagedLedger, damagedLedger, damagedLedger, damagedLedger, damagedLedger,
 		keptLedger, keptLedger, cleanLedger, cleanLedger, keptLedger, keptLedger}
-	for i, block := range blocks(t, "recovery.md", "sh") {
+	for i, block := range ledgerRepair {
 		for line := range strings.Lines(asTold.Replace(block)) {
 			s.onTerminal("env EBB_TOKEN_FILE=support.token %s", line).answer("", "y\n").exits(0)
 		}

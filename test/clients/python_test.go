@@ -25,6 +25,7 @@ func TestPython(t *testing.T) {
 		example: []string{"python3", "-S", "ledger.py"}, driver: []string{"python3", "-S", "driver.py"},
 	}
 	l.run(t)
+	t.Run("the guide's draft", l.guidesDraft)
 	t.Run("forks", func(t *testing.T) {
 		t.Parallel()
 		c, _ := start(t)
