@@ -61,9 +61,7 @@ func (v *visit) fixPlan() (plan client.FixPlan, err error) {
 	plan = view.FixOf(choice)
 	if plan.At = at; v.Param("how") == "set" {
 		plan.Set = &client.Set{Where: v.expression("rows"), Assignments: v.Params("set")}
-		if plan.Set.Old, err = v.exact("old"); plan.Filter.Empty() { // a moment that was picked elsewhere bounds only a filter
-			plan.To = 0
-		}
+		plan.Set.Old, err = v.exact("old")
 	} else {
 		plan.Revert = &client.Revert{Fields: v.Params("field"), Additive: v.Params("additive"), Cut: v.Param("cut") != "" || len(v.Params("field")) > 0}
 	}
@@ -72,6 +70,8 @@ func (v *visit) fixPlan() (plan client.FixPlan, err error) {
 		return plan, cmp.Or(badChoice, badSnapshot, err)
 	case f.Empty() && plan.Revert != nil:
 		return plan, mistakef("say which writes to revert: type their tag, or tick “No tag”")
+	case f.Empty() && plan.To != 0:
+		return plan, mistakef("“Only the writes after” needs a tag, a user or “No tag”; clear it to compute every row that matches")
 	case !f.Empty() && f.List == nil && plan.To == 0 && !f.NamesTags():
 		return plan, mistakef("say when the damage began, under “Only the writes after”, or pick that on the timeline")
 	case f.Until != 0 && f.Until <= plan.To:

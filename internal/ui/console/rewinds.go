@@ -40,7 +40,7 @@ func (v *visit) record(r client.Rewind) record {
 		troubles = append(troubles, trouble{v.moment(s.At), plain(view.Setback(s))})
 	}
 	shown := record{
-		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), Left: view.LeftScope(r), State: plain(view.Phase(r)),
+		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), Left: view.LeftScope(r), State: plainState(view.Phase(r)),
 		Asked: v.moment(r.Requested), Back: v.moment(r.To), Committed: v.moment(r.At), Running: !r.Committed() && !r.Ended(),
 	}
 	if r.SpanCount == len(r.Spans) {

@@ -17,12 +17,18 @@ var formTermsOf = strings.NewReplacer(
 )
 
 var (
-	failedDial = regexp.MustCompile(`dial tcp (\S+): (?:connect: )?[a-z/ ]+`)
-	command    = regexp.MustCompile("`(ebb [^`]*)`")
+	failedDial  = regexp.MustCompile(`dial tcp (\S+): (?:connect: )?[a-z/ ]+`)
+	silentRange = regexp.MustCompile(`(?s)(waiting for range \d+): range \d+ (\(.*?\)) did not answer in time .*`)
+	command     = regexp.MustCompile("`(ebb [^`]*)`")
 )
 
 func plain(message string) string {
 	return failedDial.ReplaceAllString(formTermsOf.Replace(text.Message(message)), "the node at $1 does not answer")
+}
+
+// plainState leaves what each node said to the page of health.
+func plainState(state string) string {
+	return plain(silentRange.ReplaceAllString(state, "$1 $2, which does not answer. Health shows which nodes are down."))
 }
 
 // piece is some of a message's words, or one of its commands.
