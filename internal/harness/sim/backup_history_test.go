@@ -32,9 +32,12 @@ func TestBackupsTellWhatTheClusterHasForgotten(t *testing.T) {
 		r.backUp()
 		r.eventually("the pin to go", func() error { return c.admin.client.Unpin(ctx, "all") })
 		c.driver.Sleep(4 * c.settings.Retention)
-		if _, err := r.scan(c.admin, to); !errors.Is(err, client.ErrTooOld) {
-			c.fail("scenario", "a scan of the storm's end gave %v", err)
-		}
+		r.eventually("the storm to leave the window", func() error { // an abandoned preview's pin may hold it for a while
+			if _, err := r.scan(c.admin, to); !errors.Is(err, client.ErrTooOld) {
+				return errors.New("it can still be read")
+			}
+			return nil
+		})
 		r.checkBackupHistory(from, to)
 		r.stopBackups()
 		r.tenancy.end()

@@ -281,7 +281,7 @@ func TestEveryRouteRefusesWhoItShould(t *testing.T) {
 		}
 		method, path, _ := strings.Cut(route.pattern, " ")
 		// The stub has no data, so the console gets parameters that it turns down at once.
-		path = strings.NewReplacer("{$}", "", "{id}", "x", "{file}", "console.js").Replace(path) + "?seconds=1&at=x&from=x"
+		path = strings.NewReplacer("{$}", "", "{id}", "x", "{file}", "console.js").Replace(path) + "?seconds=1&at=x&from=x&counter=+"
 		for _, c := range everyone {
 			code, body := c.fetch(method, f.address, path, nil)
 			// A page that names a missing right was reached. TestConsoleHasTheUsersRights covers those.
