@@ -97,7 +97,7 @@ func (c *Client) Aggregate(ctx context.Context, spans []Span, at Timestamp, a Ag
 
 // AggregateDiff is Aggregate for the keys that Diff lists. A to of 0 means AsOfNow.
 func (c *Client) AggregateDiff(ctx context.Context, spans []Span, from, to Timestamp, a Aggregate) (Totals, error) {
-	return a.total(ctx, c.diff(ctx, spans, DiffOptions{From: from, To: to, AfterRewind: a.AfterRewind}, &pb.DiffQuery{Where: a.Where, Aggregate: a.message()}))
+	return a.total(ctx, c.plans().diff(ctx, spans, DiffOptions{From: from, To: to, AfterRewind: a.AfterRewind}, &pb.DiffQuery{Where: a.Where, Aggregate: a.message()}))
 }
 
 func (a Aggregate) total(ctx context.Context, pages iter.Seq2[*pb.PageResult, error]) (t Totals, _ error) {

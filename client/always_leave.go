@@ -17,7 +17,7 @@ func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy,
 }
 
 // leftBy asks a node for all that a rewind of spans leaves. A preview has to know that first, to pin and search the right keys.
-func (c *Client) leftBy(ctx context.Context, plan RewindPlan, spans []*pb.Span) ([]*pb.Span, error) {
+func (c planner) leftBy(ctx context.Context, plan RewindPlan, spans []*pb.Span) ([]*pb.Span, error) {
 	leave, err := wireSpans(plan.Leave)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func (c *Client) leftBy(ctx context.Context, plan RewindPlan, spans []*pb.Span) 
 }
 
 // switchedBy returns the keys that a filtered rewind may change.
-func (c *Client) switchedBy(ctx context.Context, plan RewindPlan) ([]Span, error) {
+func (c planner) switchedBy(ctx context.Context, plan RewindPlan) ([]Span, error) {
 	spans, err := wireSpans(plan.Spans)
 	if err != nil {
 		return nil, err

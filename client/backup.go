@@ -105,14 +105,14 @@ type BackupOptions struct {
 // Backup takes a backup that has every write acknowledged before the call, and waits for it. The URL must be under
 // the nodes' --backup-root. The client's timeout bounds each request and not the wait. If ctx ends, the backup goes on.
 func (c *Client) Backup(ctx context.Context, url string, opts BackupOptions) (BackupJob, error) {
-	list, err := c.setBackup(ctx, &pb.SetBackup{Url: url, Full: opts.Full, Keep: opts.Keep.Microseconds()})
+	list, err := c.rescue().setBackup(ctx, &pb.SetBackup{Url: url, Full: opts.Full, Keep: opts.Keep.Microseconds()})
 	if err != nil {
 		return BackupJob{}, err
 	}
 	asked := list.Jobs[0]
 	for pause := firstBackupPoll; ; pause = min(pause*5/4, lastBackupPoll) {
 		sched.Sleep(ctx, c.rt, pause)
-		if list, err = c.listBackupJobs(ctx); err != nil {
+		if list, err = c.rescue().listBackupJobs(ctx); err != nil {
 			return BackupJob{}, failure(ctx, pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the backup goes on, but its outcome is not known here: %v", err))
 		}
 		i := slices.IndexFunc(list.GetJobs(), func(j *pb.BackupJob) bool { return j.Url == asked.Url })
@@ -132,7 +132,7 @@ func (c *Client) Backup(ctx context.Context, url string, opts BackupOptions) (Ba
 
 // StartBackups has the cluster take backups by itself, or changes their schedule. It does not wait for the first.
 func (c *Client) StartBackups(ctx context.Context, url string, s BackupSchedule) (BackupJob, error) {
-	list, err := c.setBackup(ctx, &pb.SetBackup{
+	list, err := c.rescue().setBackup(ctx, &pb.SetBackup{
 		Action: pb.SetBackup_START, Url: url, Keep: s.Keep.Microseconds(),
 		Every: cmp.Or(s.Every, DefaultBackupEvery).Microseconds(), FullEvery: cmp.Or(s.FullEvery, DefaultFullBackupEvery).Microseconds(),
 	})
@@ -144,13 +144,13 @@ func (c *Client) StartBackups(ctx context.Context, url string, s BackupSchedule)
 
 // StopBackups ends a destination's schedule, and any backup to it that is under way. The finished backups stay.
 func (c *Client) StopBackups(ctx context.Context, url string) error {
-	_, err := c.setBackup(ctx, &pb.SetBackup{Action: pb.SetBackup_STOP, Url: url})
+	_, err := c.rescue().setBackup(ctx, &pb.SetBackup{Action: pb.SetBackup_STOP, Url: url})
 	return err
 }
 
 // BackupJobs lists the destinations that the cluster takes backups to.
 func (c *Client) BackupJobs(ctx context.Context) ([]BackupJob, error) {
-	list, err := c.listBackupJobs(ctx)
+	list, err := c.rescue().listBackupJobs(ctx)
 	jobs := each(list.GetJobs(), func(j *pb.BackupJob) BackupJob { return backupJobOf(j, list.Now) })
 	if holds := list.GetHolds(); len(holds) > 0 {
 		for i := range jobs {
@@ -167,12 +167,12 @@ func (c *Client) ReleaseBackups(ctx context.Context) error {
 	return err
 }
 
-func (c *Client) setBackup(ctx context.Context, set *pb.SetBackup) (*pb.BackupJobs, error) {
+func (c rescuer) setBackup(ctx context.Context, set *pb.SetBackup) (*pb.BackupJobs, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_SetBackup{SetBackup: set}})
 	return resp.GetBackupJobs(), err
 }
 
-func (c *Client) listBackupJobs(ctx context.Context) (*pb.BackupJobs, error) {
+func (c rescuer) listBackupJobs(ctx context.Context) (*pb.BackupJobs, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListBackupJobs{ListBackupJobs: new(pb.ListBackupJobs)}})
 	return resp.GetBackupJobs(), err
 }

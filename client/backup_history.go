@@ -42,7 +42,7 @@ func OpenBackupHistory(ctx context.Context, c *Client, url string) (*BackupHisto
 	if open, err := c.reached(ctx, pb.GateBackupHistory); !open {
 		return nil, cmp.Or[error](err, errorf(ErrUnavailable, "backups can be searched only once every node runs this release"))
 	}
-	found, err := c.listChains(ctx, pb.BackupURL(url))
+	found, err := c.rescue().listChains(ctx, pb.BackupURL(url))
 	if err != nil {
 		return nil, err
 	}

@@ -111,7 +111,7 @@ func (w *backupWalk) ask(ctx context.Context, node int, search *pb.SearchBackup)
 	ctx, cancel := w.c.rt.WithTimeout(ctx, searchTime)
 	defer cancel()
 	search.Url, search.Spans = w.url, w.spans
-	resp, _, err := w.c.askAmong(ctx, append([]string{w.nodes[node%len(w.nodes)]}, w.seeds...), &pb.Request{Op: &pb.Request_SearchBackup{SearchBackup: search}})
+	resp, _, err := w.c.rescue().askAmong(ctx, append([]string{w.nodes[node%len(w.nodes)]}, w.seeds...), &pb.Request{Op: &pb.Request_SearchBackup{SearchBackup: search}})
 	return resp.GetBackupFindings(), failure(ctx, err)
 }
 

@@ -158,7 +158,7 @@ func summarize(pages iter.Seq2[*pb.PageResult, error]) (s Summary, err error) {
 }
 
 // deferred returns the pages of a query that takes a request to work out.
-func (c *Client) deferred(ctx context.Context, prepare func() (query, error)) iter.Seq2[*pb.PageResult, error] {
+func (c planner) deferred(ctx context.Context, prepare func() (query, error)) iter.Seq2[*pb.PageResult, error] {
 	return func(yield func(*pb.PageResult, error) bool) {
 		if q, err := prepare(); err != nil {
 			yield(nil, err)
@@ -186,7 +186,7 @@ type DiffOptions struct {
 
 // Diff lists the keys in spans whose value or existence differs between two timestamps.
 func (c *Client) Diff(ctx context.Context, spans []Span, opts DiffOptions) *Listing[Change] {
-	return listChanges(c.diff(ctx, spans, opts, &pb.DiffQuery{Where: opts.Where}))
+	return listChanges(c.plans().diff(ctx, spans, opts, &pb.DiffQuery{Where: opts.Where}))
 }
 
 // DiffSummary totals Diff on the nodes.
@@ -203,11 +203,11 @@ func (c *Client) DiffSummaryWhere(ctx context.Context, spans []Span, from, to Ti
 func (c *Client) SummarizeDiff(ctx context.Context, spans []Span, opts DiffOptions) (Summary, error) {
 	opts.Limit = 0
 	return summarizeSoon(ctx, c, opts.MayEstimate && opts.AfterRewind == nil && opts.Where == "", func(ctx context.Context, estimate bool) (Summary, error) {
-		return summarize(c.diff(ctx, spans, opts, &pb.DiffQuery{Summary: true, Where: opts.Where, Estimate: estimate}))
+		return summarize(c.plans().diff(ctx, spans, opts, &pb.DiffQuery{Summary: true, Where: opts.Where, Estimate: estimate}))
 	})
 }
 
-func (c *Client) diff(ctx context.Context, spans []Span, opts DiffOptions, q *pb.DiffQuery) iter.Seq2[*pb.PageResult, error] {
+func (c planner) diff(ctx context.Context, spans []Span, opts DiffOptions, q *pb.DiffQuery) iter.Seq2[*pb.PageResult, error] {
 	if view := opts.AfterRewind; view != nil {
 		opts.From, opts.To = cmp.Or(opts.From, view.at), cmp.Or(Timestamp(opts.To.wire()), view.at)
 	}

@@ -96,21 +96,21 @@ func failedConditionOf(p *pb.Premise) FailedCondition {
 
 // Doubts finds the transactions whose conditions the previewed rewind would take the ground from.
 func (p *Preview) Doubts(ctx context.Context) (Doubts, error) {
-	return p.client.previewDoubts(ctx, p.meant, p.At, p.id)
+	return p.client.plans().previewDoubts(ctx, p.meant, p.At, p.id)
 }
 
 // PlanDoubts is Preview.Doubts for a preview that has been closed, given its Plan and its At.
 func (c *Client) PlanDoubts(ctx context.Context, plan RewindPlan, at Timestamp) (Doubts, error) {
-	meant, at, err := c.reopen(ctx, plan, at)
+	meant, at, err := c.plans().reopen(ctx, plan, at)
 	if err != nil {
 		return Doubts{}, err
 	}
-	return c.previewDoubts(ctx, meant, at, "")
+	return c.plans().previewDoubts(ctx, meant, at, "")
 }
 
 var errNoDoubts = errorf(ErrInvalid, "a rewind without a filter discards every write, and leaves no transaction to doubt")
 
-func (c *Client) previewDoubts(ctx context.Context, r rewinding, at Timestamp, id string) (Doubts, error) {
+func (c planner) previewDoubts(ctx context.Context, r rewinding, at Timestamp, id string) (Doubts, error) {
 	if !r.selective() {
 		return Doubts{}, errNoDoubts
 	}
@@ -123,22 +123,22 @@ func (c *Client) previewDoubts(ctx context.Context, r rewinding, at Timestamp, i
 
 // RewindDoubts finds the transactions whose conditions a committed rewind has taken the ground from, as of its commit.
 func (c *Client) RewindDoubts(ctx context.Context, id uint64) (Doubts, error) {
-	r, err := c.committed(ctx, id)
+	r, err := c.plans().committed(ctx, id)
 	if err != nil {
 		return Doubts{}, err
 	} else if !r.selective() {
 		return Doubts{}, errNoDoubts
 	}
-	return c.doubts(ctx, r, Timestamp(r.At), &pb.PlanQuery{To: r.To, Rule: r.Rule, Committed: true})
+	return c.plans().doubts(ctx, r, Timestamp(r.At), &pb.PlanQuery{To: r.To, Rule: r.Rule, Committed: true})
 }
 
 // doubts searches all keys if it can, since a transaction need not have written any of the rewind's.
-func (c *Client) doubts(ctx context.Context, r rewinding, at Timestamp, q *pb.PlanQuery) (Doubts, error) {
+func (c planner) doubts(ctx context.Context, r rewinding, at Timestamp, q *pb.PlanQuery) (Doubts, error) {
 	oldest, err := c.beforeSwitched(ctx, r)
 	if err != nil {
 		return Doubts{}, err
 	}
-	s, starts := doubtSearch{c: c, at: at, query: q, rewinding: r}, []int64{oldest, r.To}
+	s, starts := doubtSearch{c: c.Client, at: at, query: q, rewinding: r}, []int64{oldest, r.To}
 	var d Doubts
 	for _, q.To = range slices.Compact(starts) {
 		d, err = s.run(ctx, []Span{All()})
@@ -158,7 +158,7 @@ func (c *Client) doubts(ctx context.Context, r rewinding, at Timestamp, q *pb.Pl
 
 // beforeSwitched returns a time before every write that a rewind switches. An undo switches those of the first rewind in its line.
 // If that has no filter, it may have reversed any other that committed after its To.
-func (c *Client) beforeSwitched(ctx context.Context, r rewinding) (_ int64, err error) {
+func (c planner) beforeSwitched(ctx context.Context, r rewinding) (_ int64, err error) {
 	for r.Undoes != 0 {
 		if r, err = c.committed(ctx, r.Undoes); err != nil {
 			return 0, err

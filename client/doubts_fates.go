@@ -34,7 +34,7 @@ func (s *doubtSearch) afterwards(ctx context.Context, spans []Span, list *Transa
 		return asOf(int64(s.at))
 	}
 	return func(yield func(Transaction, error) bool) {
-		exceptions := s.c.transactions(ctx, TransactionOptions{}, func() (*pb.PreviewRewind, *pb.Account, error) { return s.question(s.at), nil, nil })
+		exceptions := s.c.plans().transactions(ctx, TransactionOptions{}, func() (*pb.PreviewRewind, *pb.Account, error) { return s.question(s.at), nil, nil })
 		var before, after, excepted inForce
 		err := before.read(asOf(s.To), s.suspects)
 		if err == nil {

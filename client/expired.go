@@ -81,9 +81,9 @@ func (p *Preview) countHeld(ctx context.Context, spans []*pb.Span, after, upTo T
 }
 
 // olderDamage returns the clauses that tell of chosen writes up to a time, for a plan whose search has found none after it.
-func (c *Client) olderDamage(ctx context.Context, plan RewindPlan, start *pb.StartRewind, upTo Timestamp, pin *route.Pin) (clauses string) {
+func (c planner) olderDamage(ctx context.Context, plan RewindPlan, start *pb.StartRewind, upTo Timestamp, pin *route.Pin) (clauses string) {
 	job := &pb.Job{Spans: start.Spans, Leave: start.Leave, To: int64(upTo), Rule: &pb.Rule{Filter: start.Filter}}
-	p := &Preview{To: upTo, Filter: plan.filter(), client: c, meant: rewindingOf(job), pin: pin}
+	p := &Preview{To: upTo, Filter: plan.filter(), client: c.Client, meant: rewindingOf(job), pin: pin}
 	_ = p.countEarlier(ctx) // what it has found is still true
 	for _, w := range p.slips() {
 		clauses += "; " + w.Message

@@ -23,7 +23,7 @@ type TransactionQuery struct {
 // Transactions lists transactions in commit order, each with all its writes in spans. Each row of a batch is one by itself.
 // Those that rewinds had taken back by To are listed too, with the fate Undone, or Cut if some of their writes stay.
 func (c *Client) Transactions(ctx context.Context, spans []Span, q TransactionQuery) *Listing[Transaction] {
-	return c.findTransactions(ctx, spans, q, &pb.TransactionSearch{Where: q.Where})
+	return c.plans().findTransactions(ctx, spans, q, &pb.TransactionSearch{Where: q.Where})
 }
 
 // NarrowOptions say how to narrow a plan.
@@ -42,12 +42,12 @@ func (c *Client) Narrow(ctx context.Context, plan RewindPlan, opts NarrowOptions
 	if opts.Where == "" || plan.Undo != 0 {
 		return RewindPlan{}, Unjudged{}, errorf(ErrInvalid, "narrowing needs an expression, and a plan that is no undo")
 	}
-	spans, err := c.switchedBy(ctx, plan)
+	spans, err := c.plans().switchedBy(ctx, plan)
 	if err != nil {
 		return RewindPlan{}, Unjudged{}, err
 	}
 	var ids []TransactionID
-	listing := c.findTransactions(ctx, spans, TransactionQuery{From: plan.To, Filter: plan.filter()}, &pb.TransactionSearch{Where: opts.Where, IdsOnly: true})
+	listing := c.plans().findTransactions(ctx, spans, TransactionQuery{From: plan.To, Filter: plan.filter()}, &pb.TransactionSearch{Where: opts.Where, IdsOnly: true})
 	for t, err := range listing.All() {
 		if err != nil {
 			return RewindPlan{}, Unjudged{}, err
@@ -76,7 +76,7 @@ func (c *Client) Narrow(ctx context.Context, plan RewindPlan, opts NarrowOptions
 	return plan, listing.Unjudged(), err
 }
 
-func (c *Client) findTransactions(ctx context.Context, spans []Span, q TransactionQuery, first *pb.TransactionSearch) *Listing[Transaction] {
+func (c planner) findTransactions(ctx context.Context, spans []Span, q TransactionQuery, first *pb.TransactionSearch) *Listing[Transaction] {
 	var found *pb.PreviewResult // of the page that is being unpacked
 	unpack := unpackList(func(*pb.PageResult) []*pb.Transaction { return found.Transactions }, transactionOf)
 	return &Listing[Transaction]{unpack: unpack, pages: func(yield func(*pb.PageResult, error) bool) {
@@ -96,7 +96,7 @@ func (c *Client) findTransactions(ctx context.Context, spans []Span, q Transacti
 }
 
 // openSearch fixes the times of a query, and pins its history. The caller releases the pin, which may be nil.
-func (c *Client) openSearch(ctx context.Context, spans []Span, q TransactionQuery) (_ *pb.PreviewRewind, pin *route.Pin, _ error) {
+func (c planner) openSearch(ctx context.Context, spans []Span, q TransactionQuery) (_ *pb.PreviewRewind, pin *route.Pin, _ error) {
 	set, err := wireSpans(spans)
 	if err == nil {
 		err = failure(ctx, keys.CheckSpans(set))
@@ -128,7 +128,7 @@ func (c *Client) openSearch(ctx context.Context, spans []Span, q TransactionQuer
 }
 
 // search yields each stretch of a search's answer.
-func (c *Client) search(ctx context.Context, question *pb.PreviewRewind, first *pb.TransactionSearch) iter.Seq2[*pb.PreviewResult, error] {
+func (c planner) search(ctx context.Context, question *pb.PreviewRewind, first *pb.TransactionSearch) iter.Seq2[*pb.PreviewResult, error] {
 	return func(yield func(*pb.PreviewResult, error) bool) {
 		for next := first; next != nil; {
 			question := question.CloneVT()
@@ -142,7 +142,7 @@ func (c *Client) search(ctx context.Context, question *pb.PreviewRewind, first *
 }
 
 // takenBack is transactions for TransactionOptions.TakenBack.
-func (c *Client) takenBack(ctx context.Context, question *pb.PreviewRewind, recorded *pb.Account, opts TransactionOptions, yield func(Transaction, error) bool) {
+func (c planner) takenBack(ctx context.Context, question *pb.PreviewRewind, recorded *pb.Account, opts TransactionOptions, yield func(Transaction, error) bool) {
 	n := 0
 	for found, err := range c.search(ctx, question, &pb.TransactionSearch{TakenBack: true}) {
 		if err = checkReplanned(recorded, found.GetAccount(), err); err != nil {

@@ -237,7 +237,7 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p prepar
 		}
 		plan.To = plan.At
 	}
-	choice, start, edge, err := f.c.complete(ctx, plan.Choice(), hold)
+	choice, start, edge, err := f.c.plans().complete(ctx, plan.Choice(), hold)
 	defer edge.Release()
 	if plan.To = choice.To; err == nil {
 		plan.At, err = f.c.instant(ctx, plan.Spans, plan.At, plan.To)
@@ -316,13 +316,13 @@ func (f Fixes) Start(ctx context.Context, plan FixPlan) (Rewind, error) {
 			return Rewind{}, err
 		}
 	}
-	return f.c.start(ctx, p.start)
+	return f.c.plans().start(ctx, p.start)
 }
 
 // await waits for as long as the cluster answers, since a large fix takes longer than any one request may.
 func (f Fixes) await(ctx context.Context, last Rewind, progress func(Rewind)) (Rewind, error) {
 	for !last.Committed() && !last.Ended() {
-		r, err := f.c.askRewind(ctx, pollRewind(last.ID))
+		r, err := f.c.plans().askRewind(ctx, pollRewind(last.ID))
 		if err != nil {
 			e := errorf(ErrUnknownOutcome, "fix %d was not seen to commit, and carries on unless it is cancelled: %v", last.ID, err)
 			e.ended = ctx.Err()
@@ -357,11 +357,11 @@ func (f Fixes) countChosen(ctx context.Context, plan FixPlan, from, to Timestamp
 	}
 	ctx, cancel := f.c.rt.WithTimeout(ctx, recentWrite)
 	defer cancel()
-	spans, failed := f.c.switchedBy(ctx, plan.Choice())
+	spans, failed := f.c.plans().switchedBy(ctx, plan.Choice())
 	to, err := f.c.instant(ctx, spans, to, from)
 	if cmp.Or(failed, err) != nil {
 		return 0
 	}
-	n, _, _ := f.c.chosen(ctx, query{spans: spans, at: to}, from, plan.Filter.message())
+	n, _, _ := f.c.plans().chosen(ctx, query{spans: spans, at: to}, from, plan.Filter.message())
 	return n
 }

@@ -138,7 +138,7 @@ func (p *FixPreview) count(ctx context.Context) (raised []LoweredNumber, _ error
 	} else if !policy.CountersAnswered() && !p.Plan.NoCounters {
 		return nil, failure(ctx, keys.ErrCountersUndeclared)
 	}
-	result, err := p.fixes.c.askPreview(ctx, p.prepared.question())
+	result, err := p.fixes.c.plans().askPreview(ctx, p.prepared.question())
 	if err != nil {
 		return nil, err
 	}
@@ -190,7 +190,7 @@ func (p *FixPreview) warn(ctx context.Context, given FixPlan) {
 	}
 	p.Warnings, _ = p.fixes.c.CheckPlan(ctx, given.Choice())
 	n := p.fixes.countChosen(ctx, p.Plan, max(p.Plan.To, p.Plan.At.Add(-recentWrite)), p.Plan.At)
-	if n > 0 && !p.fixes.c.frozen(ctx, p.Plan.Filter, p.prepared.question().Spans) {
+	if n > 0 && !p.fixes.c.plans().frozen(ctx, p.Plan.Filter, p.prepared.question().Spans) {
 		p.Warnings = append(p.Warnings, Warning{StillWriting, fmt.Sprintf("the filter chooses %s of the last %v before the preview, "+
 			"so their writer may still be at work: the fix leaves whatever it writes after the preview", text.Count(n, "write"), recentWrite)})
 	}
@@ -220,7 +220,7 @@ func (p *FixPreview) Save(ctx context.Context) (id string, err error) {
 
 // View returns the data as the fix would leave it, had all of it committed just after its snapshot.
 func (p *FixPreview) View(ctx context.Context) (*View, error) {
-	return p.fixes.c.view(ctx, p.prepared.question(), p.Plan.Preview)
+	return p.fixes.c.plans().view(ctx, p.prepared.question(), p.Plan.Preview)
 }
 
 // SavedFix is what FixPreview.Save has stored.
@@ -233,7 +233,7 @@ type SavedFix struct {
 
 // Saved returns the preview of a fix that has an id, or ErrNotFound.
 func (f Fixes) Saved(ctx context.Context, id string) (SavedFix, error) {
-	saved, err := f.c.savedPreview(ctx, id)
+	saved, err := f.c.plans().savedPreview(ctx, id)
 	if err != nil {
 		return SavedFix{}, err
 	} else if saved.Plan.Fix == nil {
@@ -298,7 +298,7 @@ func (f Fixes) list(ctx context.Context, opts FixChangeOptions, ask func() (*pb.
 			return
 		}
 		kind := &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{To: question.To, Rule: question.Rule, ConflictsOnly: opts.ConflictsOnly}}}
-		f.c.plannedPages(ctx, question, query{kind: kind, start: opts.Start, limit: opts.Limit})(yield)
+		f.c.plans().plannedPages(ctx, question, query{kind: kind, start: opts.Start, limit: opts.Limit})(yield)
 	}
 	return &Listing[FixChange]{unpack: unpackList((*pb.PageResult).GetChanges, fixChangeOf), pages: pages}
 }

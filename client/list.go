@@ -46,7 +46,7 @@ type keyList struct {
 }
 
 // outline returns a plan's list, and the plan with a few spans in its place. A plan of up to most spans needs none.
-func (c *Client) outline(plan RewindPlan, most int) (RewindPlan, *keyList, error) {
+func (c planner) outline(plan RewindPlan, most int) (RewindPlan, *keyList, error) {
 	l, err := c.listOf(plan, most)
 	if l != nil && err == nil {
 		plan.Spans = l.spansAround()
@@ -55,7 +55,7 @@ func (c *Client) outline(plan RewindPlan, most int) (RewindPlan, *keyList, error
 }
 
 // listOf returns nil for a plan that needs no list, or cannot have one.
-func (c *Client) listOf(plan RewindPlan, most int) (*keyList, error) {
+func (c planner) listOf(plan RewindPlan, most int) (*keyList, error) {
 	if len(plan.Spans) <= most && fitRecord(plan.Spans) || plan.Undo != 0 || !plan.filter().Empty() ||
 		slices.ContainsFunc(plan.Spans, func(s Span) bool { return !keys.IsPoint(&pb.Span{Start: s.Start, End: s.End}) }) {
 		return nil, nil
@@ -132,7 +132,7 @@ func (l *keyList) pack() (pieces []keys.List, _ *pb.KeyList, _ error) {
 
 // keepWithinPins cuts a start's spans down to the pins that hold all of its list, if any do. The keys between those may have lost
 // their history, or lose it before an undo, which later pins are enough for. A preview's pin stands for those that have been released.
-func (c *Client) keepWithinPins(ctx context.Context, l *keyList, start *pb.StartRewind) error {
+func (c planner) keepWithinPins(ctx context.Context, l *keyList, start *pb.StartRewind) error {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
 	pins := resp.GetPolicy().GetPins()
 	for _, held := range [][]*pb.Span{
@@ -149,7 +149,7 @@ func (c *Client) keepWithinPins(ctx context.Context, l *keyList, start *pb.Start
 }
 
 // upload stores a list in the cluster, and adds it to a start.
-func (c *Client) upload(ctx context.Context, l *keyList, start *pb.StartRewind) error {
+func (c planner) upload(ctx context.Context, l *keyList, start *pb.StartRewind) error {
 	pieces, list, err := l.pack()
 	if err != nil {
 		return err
@@ -195,7 +195,7 @@ func mapChunks[T any](rt sched.Runtime, l *keyList, f func([]Span) ([]T, error))
 }
 
 // summarizeList is summarize for a query of a list's keys, or of its own spans if the list is nil.
-func (c *Client) summarizeList(ctx context.Context, l *keyList, q query) (Summary, error) {
+func (c planner) summarizeList(ctx context.Context, l *keyList, q query) (Summary, error) {
 	if l == nil {
 		return summarize(c.pages(ctx, q))
 	}
@@ -218,7 +218,7 @@ func (c *Client) summarizeList(ctx context.Context, l *keyList, q query) (Summar
 }
 
 // listPages is pages for a query of a list's keys, or of its own spans if the list is nil. It must name its timestamp.
-func (c *Client) listPages(ctx context.Context, l *keyList, q query) iter.Seq2[*pb.PageResult, error] {
+func (c planner) listPages(ctx context.Context, l *keyList, q query) iter.Seq2[*pb.PageResult, error] {
 	if l == nil {
 		return c.pages(ctx, q)
 	}

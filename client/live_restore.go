@@ -28,7 +28,7 @@ type Restoration struct {
 func (f Fixes) findBackup(ctx context.Context, p *preparedFix, hold holder) (err error) {
 	from := *p.plan.Restore
 	p.plan.Restore, from.URL = &from, pb.BackupURL(from.URL)
-	spans, err := f.c.switchedBy(ctx, p.plan.Choice())
+	spans, err := f.c.plans().switchedBy(ctx, p.plan.Choice())
 	if err != nil {
 		return err
 	} else if len(spans) == 0 {
@@ -71,7 +71,7 @@ func (f Fixes) raiseCounters(ctx context.Context, p preparedFix) error {
 	}
 	for question := p.question(); ; question.At++ {
 		question.Listing = &pb.PreviewRewind_Lowered{Lowered: new(pb.LoweredQuery)}
-		result, err := f.c.askPreview(ctx, question)
+		result, err := f.c.plans().askPreview(ctx, question)
 		if err != nil || len(result.LoweredNumbers) == 0 {
 			return err
 		}

@@ -47,7 +47,7 @@ func (p *Preview) judgeCounters(ctx context.Context, at Timestamp) (v counterVer
 	}
 	question := meant.question(at)
 	question.Listing = &pb.PreviewRewind_Lowered{Lowered: &pb.LoweredQuery{Spans: keys.Common(meant.Spans, meant.Leave)}}
-	result, err := c.askPreview(ctx, question)
+	result, err := c.plans().askPreview(ctx, question)
 	return verdictOf(result.GetRefusal(), result.GetLoweredNumbers()), err
 }
 
@@ -86,7 +86,7 @@ func checkInUpgrade(ctx context.Context, c *Client, start *pb.StartRewind) error
 	if err != nil {
 		return err
 	}
-	meant, err := c.meaning(ctx, start)
+	meant, err := c.plans().meaning(ctx, start)
 	if err != nil || len(lowered.Of(meant.Job, meant.Spans, policy.Settings).Watched) == 0 {
 		return err
 	}

@@ -35,7 +35,7 @@ func (m missed) String() string {
 }
 
 // findMissed judges the transactions after from and up to a timestamp, as the narrowing would have.
-func (c *Client) findMissed(ctx context.Context, job *pb.Job, from, upTo Timestamp) (m missed, _ error) {
+func (c planner) findMissed(ctx context.Context, job *pb.Job, from, upTo Timestamp) (m missed, _ error) {
 	filter := filterOf(job.Rule.GetFilter())
 	if filter.List, filter.Until = nil, Timestamp(rows.Earlier(job.Narrowing.Until, int64(upTo))); filter.Until <= from {
 		return m, nil
@@ -63,7 +63,7 @@ func (c *Client) findMissed(ctx context.Context, job *pb.Job, from, upTo Timesta
 }
 
 // warnOfEarlierMatches looks before the time that a narrowed plan goes back to.
-func (c *Client) warnOfEarlierMatches(ctx context.Context, job *pb.Job) []Warning {
+func (c planner) warnOfEarlierMatches(ctx context.Context, job *pb.Job) []Warning {
 	if job.Narrowing.GetFrom() == 0 {
 		return nil
 	}
@@ -77,7 +77,7 @@ func (c *Client) warnOfEarlierMatches(ctx context.Context, job *pb.Job) []Warnin
 }
 
 // warnOfUnlisted tells of the transactions after a narrowed plan's To that its list may wrongly lack.
-func (c *Client) warnOfUnlisted(ctx context.Context, job *pb.Job, upTo Timestamp) (warnings []Warning) {
+func (c planner) warnOfUnlisted(ctx context.Context, job *pb.Job, upTo Timestamp) (warnings []Warning) {
 	if n := job.Narrowing.GetUnjudged(); n > 0 {
 		warnings = []Warning{{UnjudgedTransactions, fmt.Sprintf("%s could not be judged by the expression, and will stay", text.Count(n, "transaction"))}}
 	}
@@ -85,7 +85,7 @@ func (c *Client) warnOfUnlisted(ctx context.Context, job *pb.Job, upTo Timestamp
 }
 
 // warnOfLateMatches looks between the narrowing and a preview or a commit.
-func (c *Client) warnOfLateMatches(ctx context.Context, job *pb.Job, upTo Timestamp) []Warning {
+func (c planner) warnOfLateMatches(ctx context.Context, job *pb.Job, upTo Timestamp) []Warning {
 	if job.Narrowing == nil {
 		return nil
 	}
@@ -102,7 +102,7 @@ func (c *Client) warnOfLateMatches(ctx context.Context, job *pb.Job, upTo Timest
 }
 
 // withWarnings completes the record of a rewind that has committed.
-func (c *Client) withWarnings(ctx context.Context, r Rewind) Rewind {
+func (c planner) withWarnings(ctx context.Context, r Rewind) Rewind {
 	if r.Where == "" || !r.Committed() || r.Fix != nil {
 		return r
 	}

@@ -123,7 +123,7 @@ type holder func(ctx context.Context, kind string, spans []*pb.Span, at int64) (
 
 // complete checks a plan, and gives it its To if it has none. That may be at the very edge of the window, so the
 // pin then holds it until the caller has a hold of its own. The caller releases the pin, which may be nil.
-func (c *Client) complete(ctx context.Context, plan RewindPlan, hold holder) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
+func (c planner) complete(ctx context.Context, plan RewindPlan, hold holder) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
 	if plan.To == 0 && plan.Filter.List != nil {
 		plan.To = Timestamp(plan.Filter.List.message().First - 1)
 	}
@@ -186,7 +186,7 @@ var fromTheEdge = route.ReadOptions{Pinned: true}
 
 // fromEarliest calls search with the earliest time at which spans can be read, and again if that turns out too old.
 // pinned says that the time is before the window. With namedOnly it goes only by people's own pins, as a rewind that leaves keys must.
-func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, namedOnly bool, search func(from Timestamp, pinned bool) error) error {
+func (c planner) fromEarliest(ctx context.Context, spans []*pb.Span, namedOnly bool, search func(from Timestamp, pinned bool) error) error {
 	policy, err := c.Policy(ctx)
 	if err != nil {
 		return err
@@ -195,7 +195,7 @@ func (c *Client) fromEarliest(ctx context.Context, spans []*pb.Span, namedOnly b
 }
 
 // fromEarliestUnder is fromEarliest for a caller that has just read the policy.
-func (c *Client) fromEarliestUnder(policy Policy, spans []*pb.Span, namedOnly bool, search func(from Timestamp, pinned bool) error) error {
+func (c planner) fromEarliestUnder(policy Policy, spans []*pb.Span, namedOnly bool, search func(from Timestamp, pinned bool) error) error {
 	from := policy.Earliest(Timestamp(c.router.Seen()))
 	if from > policy.Began {
 		from = from.Add(windowMargin)
@@ -222,11 +222,11 @@ func (c *Client) fromEarliestUnder(policy Policy, spans []*pb.Span, namedOnly bo
 }
 
 // chosen counts the writes after from that a filter chooses, and finds the first. With a limit it stops at any.
-func (c *Client) chosen(ctx context.Context, q query, from Timestamp, filter *pb.Filter) (n uint64, first Timestamp, err error) {
+func (c planner) chosen(ctx context.Context, q query, from Timestamp, filter *pb.Filter) (n uint64, first Timestamp, err error) {
 	return c.countChosen(ctx, q, &pb.ChosenQuery{From: int64(from), Filter: filter})
 }
 
-func (c *Client) countChosen(ctx context.Context, q query, chosen *pb.ChosenQuery) (n uint64, first Timestamp, err error) {
+func (c planner) countChosen(ctx context.Context, q query, chosen *pb.ChosenQuery) (n uint64, first Timestamp, err error) {
 	if Timestamp(chosen.From) >= q.at {
 		return 0, 0, nil
 	}
@@ -265,7 +265,7 @@ func (r rewinding) coversAll() bool {
 }
 
 // meaning returns what a plan does. For an undo, that comes from the rewind that it undoes.
-func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding, error) {
+func (c planner) meaning(ctx context.Context, start *pb.StartRewind) (rewinding, error) {
 	if start.Undoes == 0 {
 		rule := &pb.Rule{Filter: start.Filter, Dependents: start.Dependents}
 		return rewindingOf(&pb.Job{Spans: start.Spans, Leave: start.Leave, To: start.To, Rule: rule, MaxDiscards: start.MaxDiscards, NotCounters: start.NotCounters,
@@ -279,7 +279,7 @@ func (c *Client) meaning(ctx context.Context, start *pb.StartRewind) (rewinding,
 }
 
 // whole is committed for a use that needs all of the rewind's keys.
-func (c *Client) whole(ctx context.Context, id uint64) (rewinding, error) {
+func (c planner) whole(ctx context.Context, id uint64) (rewinding, error) {
 	r, err := c.committed(ctx, id)
 	return r, cmp.Or(err, r.seenWhole())
 }
@@ -292,7 +292,7 @@ func (r rewinding) seenWhole() error {
 }
 
 // committed returns what a rewind did, provided that it has changed anything.
-func (c *Client) committed(ctx context.Context, id uint64) (rewinding, error) {
+func (c planner) committed(ctx context.Context, id uint64) (rewinding, error) {
 	r, err := c.undoable(ctx, id)
 	if r.GetFix() != nil {
 		return rewinding{}, errorf(ErrInvalid, "%d is a fix, which lists only its changes and its conflicts, and not as a rewind does", id)
@@ -301,7 +301,7 @@ func (c *Client) committed(ctx context.Context, id uint64) (rewinding, error) {
 }
 
 // undoable is committed, or returns a fix that has committed.
-func (c *Client) undoable(ctx context.Context, id uint64) (rewinding, error) {
+func (c planner) undoable(ctx context.Context, id uint64) (rewinding, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
 	switch job := resp.GetJob(); {
 	case err != nil:
@@ -314,3 +314,8 @@ func (c *Client) undoable(ctx context.Context, id uint64) (rewinding, error) {
 		return rewindingOf(job), nil
 	}
 }
+
+// planner has the steps of repairs that are no part of the API: checking a plan, previewing it, and reading its record.
+type planner struct{ *Client }
+
+func (c *Client) plans() planner { return planner{c} }

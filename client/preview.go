@@ -111,7 +111,7 @@ func (r rewinding) question(at Timestamp) *pb.PreviewRewind {
 }
 
 // askPreview waits for as long as the node is at work. Past the timeout, it ends when the node gives up on a range.
-func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
+func (c planner) askPreview(ctx context.Context, question *pb.PreviewRewind) (*pb.PreviewResult, error) {
 	for began := c.rt.Mono(); ; {
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PreviewRewind{PreviewRewind: question}})
 		if !resp.GetPreview().GetWorking() {
@@ -131,17 +131,17 @@ func (c *Client) askPreview(ctx context.Context, question *pb.PreviewRewind) (*p
 // once the rewind has started, or has been decided against. If the plan's spans or filter match nothing,
 // the error is ErrNotFound.
 func (c *Client) Preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
-	p, err := c.preview(ctx, plan)
-	for began := c.rt.Mono(); err == nil && p.AwaitsUpgrade && c.awaitMending(ctx, began); {
+	p, err := c.plans().preview(ctx, plan)
+	for began := c.rt.Mono(); err == nil && p.AwaitsUpgrade && c.plans().awaitMending(ctx, began); {
 		refused := p
-		p, err = c.preview(ctx, plan)
+		p, err = c.plans().preview(ctx, plan)
 		refused.Close()
 	}
 	return p, err
 }
 
 // awaitMending reports whether an upgrade that was about to end at a monotonic time has done so.
-func (c *Client) awaitMending(ctx context.Context, began time.Duration) bool {
+func (c planner) awaitMending(ctx context.Context, began time.Duration) bool {
 	// These are how long the version may take to follow the last node, and the mending to follow the version.
 	const versionLag, mendingLag, poll = 3 * time.Second, 7 * time.Second, 200 * time.Millisecond
 	for patience := versionLag; c.rt.Mono()-began < patience && sched.Sleep(ctx, c.rt, poll); {
@@ -155,7 +155,7 @@ func (c *Client) awaitMending(ctx context.Context, began time.Duration) bool {
 	return false
 }
 
-func (c *Client) preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
+func (c planner) preview(ctx context.Context, plan RewindPlan) (*Preview, error) {
 	p, err := c.openPreview(ctx, plan)
 	if err != nil {
 		return nil, err
@@ -186,7 +186,7 @@ func (p *Preview) Confirmed() RewindPlan {
 }
 
 // openPreview pins the history that a plan needs, and counts nothing yet.
-func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, error) {
+func (c planner) openPreview(ctx context.Context, plan RewindPlan) (*Preview, error) {
 	givenTo, given := plan.To != 0, plan.Spans
 	plan, list, err := c.outline(plan, MaxRewindSpans)
 	if err != nil {
@@ -208,7 +208,7 @@ func (c *Client) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 	if meant.list = list.without(start.Leave); list != nil {
 		plan.Spans, record.Spans = given, given
 	}
-	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c, meant: meant, givenTo: givenTo}
+	p := &Preview{Plan: plan, Spans: record.Spans, To: record.To, Filter: record.Filter, OnlyTag: record.OnlyTag, client: c.Client, meant: meant, givenTo: givenTo}
 	asked, _ := wireSpans(plan.Leave) // complete has checked them
 	left := start.Leave
 	if !meant.selective() {
@@ -282,14 +282,14 @@ func (p *Preview) compute(ctx context.Context) error {
 			p.Summary, errs[i] = summarizeSoon(ctx, c, p.Plan.MayEstimate && meant.list == nil, func(ctx context.Context, estimate bool) (Summary, error) {
 				q := meant.query(at, ChangeOptions{}, true)
 				q.opts.Pinned, q.kind.GetPlan().Estimate = p.pin.Held(), estimate
-				return c.summarizeList(ctx, meant.list, q)
+				return c.plans().summarizeList(ctx, meant.list, q)
 			})
 		case i == 2:
 			errs[i] = p.countEarlier(ctx)
 		case i == 5:
 			counters, errs[i] = p.judgeCounters(ctx, at)
 		case i == 4:
-			p.lateMatches = c.warnOfUnlisted(ctx, meant.Job, at)
+			p.lateMatches = c.plans().warnOfUnlisted(ctx, meant.Job, at)
 		case i == 3 && !meant.selective():
 			errs[i] = p.findOldHistory(ctx)
 		}
@@ -332,7 +332,7 @@ func (p *Preview) count(ctx context.Context, at Timestamp) (tooMany bool, err er
 		asking, cancel = p.client.rt.WithTimeout(ctx, countPatience)
 		defer cancel()
 	}
-	result, err := p.client.askPreview(asking, question)
+	result, err := p.client.plans().askPreview(asking, question)
 	if (errors.Is(err, ErrLimit) || err != nil && asking.Err() != nil && ctx.Err() == nil) && !p.meant.selective() {
 		return true, nil
 	}
@@ -368,27 +368,27 @@ func (p *Preview) checkChosen(ctx context.Context) error {
 
 // Changes lists the changes that the preview has totalled, and the conflicts.
 func (p *Preview) Changes(ctx context.Context, opts ChangeOptions) *Listing[Change] {
-	return listChanges(p.client.previewPages(ctx, p.meant, p.At, opts, p.pin.Held()))
+	return listChanges(p.client.plans().previewPages(ctx, p.meant, p.At, opts, p.pin.Held()))
 }
 
 // PlanChanges is Preview.Changes for a preview that has been closed, given its Plan and its At.
 // An at of 0 means AsOfNow.
 func (c *Client) PlanChanges(ctx context.Context, plan RewindPlan, at Timestamp, opts ChangeOptions) *Listing[Change] {
 	return listChanges(func(yield func(*pb.PageResult, error) bool) {
-		meant, at, err := c.reopen(ctx, plan, at)
+		meant, at, err := c.plans().reopen(ctx, plan, at)
 		if err == nil && meant.selective() {
-			err = c.checkWindow(ctx, meant, at)
+			err = c.plans().checkWindow(ctx, meant, at)
 		}
 		if err != nil {
 			yield(nil, err)
 			return
 		}
-		c.previewPages(ctx, meant, at, opts, false)(yield)
+		c.plans().previewPages(ctx, meant, at, opts, false)(yield)
 	})
 }
 
 // reopen returns what a plan does, and the timestamp to preview it at.
-func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (meant rewinding, _ Timestamp, err error) {
+func (c planner) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (meant rewinding, _ Timestamp, err error) {
 	plan, list, err := c.outline(plan, MaxRewindSpans)
 	if err != nil {
 		return meant, at, failure(ctx, err)
@@ -405,12 +405,12 @@ func (c *Client) reopen(ctx context.Context, plan RewindPlan, at Timestamp) (mea
 }
 
 // checkWindow refuses a rewind whose To has left the window. A node that has kept its plan would not notice.
-func (c *Client) checkWindow(ctx context.Context, r rewinding, at Timestamp) error {
+func (c planner) checkWindow(ctx context.Context, r rewinding, at Timestamp) error {
 	_, err := total(c.pages(ctx, query{spans: spansOf(r.switched), at: at, limit: 1, kind: vacancies(r.To)}), func(*pb.PageResult) {})
 	return err
 }
 
-func (c *Client) previewPages(ctx context.Context, meant rewinding, at Timestamp, opts ChangeOptions, pinned bool) iter.Seq2[*pb.PageResult, error] {
+func (c planner) previewPages(ctx context.Context, meant rewinding, at Timestamp, opts ChangeOptions, pinned bool) iter.Seq2[*pb.PageResult, error] {
 	q := meant.query(at, opts, false)
 	if q.opts.Pinned = pinned; !meant.selective() {
 		return c.listPages(ctx, meant.list, q)
@@ -419,7 +419,7 @@ func (c *Client) previewPages(ctx context.Context, meant rewinding, at Timestamp
 }
 
 // plannedPages lists the changes of a plan that a node works out. It takes the kind, the start and the limit from q.
-func (c *Client) plannedPages(ctx context.Context, plan *pb.PreviewRewind, q query) iter.Seq2[*pb.PageResult, error] {
+func (c planner) plannedPages(ctx context.Context, plan *pb.PreviewRewind, q query) iter.Seq2[*pb.PageResult, error] {
 	return func(yield func(*pb.PageResult, error) bool) {
 		if q.limit < 0 {
 			yield(nil, errorf(ErrInvalid, "the limit is negative"))

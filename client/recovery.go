@@ -80,7 +80,7 @@ func (r Recovery) Needed() bool { return r.record != nil }
 
 // PreviewRecovery says what Recover would do, and changes nothing. While the meta range is down, it lists no rewinds.
 func (c *Client) PreviewRecovery(ctx context.Context, opts RecoverOptions) (Recovery, error) {
-	return c.recover(ctx, opts, true)
+	return c.rescue().recover(ctx, opts, true)
 }
 
 // Recover rebuilds every range that has lost its majority, and returns once they serve. It may lose acknowledged writes.
@@ -88,10 +88,10 @@ func (c *Client) PreviewRecovery(ctx context.Context, opts RecoverOptions) (Reco
 // The client's timeout does not bound it. After ErrUnknownOutcome, call it again to finish. It fails with ErrConflict,
 // and changes nothing, if a node in Lost answers, if another does not, or if some keys would be left empty.
 func (c *Client) Recover(ctx context.Context, opts RecoverOptions) (Recovery, error) {
-	return c.recover(ctx, opts, false)
+	return c.rescue().recover(ctx, opts, false)
 }
 
-func (c *Client) recover(ctx context.Context, opts RecoverOptions, preview bool) (Recovery, error) {
+func (c rescuer) recover(ctx context.Context, opts RecoverOptions, preview bool) (Recovery, error) {
 	// These two have the client's timeout. Without the meta range a node cannot deny a caller, and only sends it on to the others.
 	if _, err := c.ClusterID(ctx); err != nil {
 		return Recovery{}, err
@@ -122,22 +122,22 @@ func (c *Client) Recoveries(ctx context.Context) ([]Recovery, error) {
 
 // ConfirmUsers says that the users and their rights are as they should be, and lets in those that a recovery has suspended.
 func (c *Client) ConfirmUsers(ctx context.Context) error {
-	return c.confirmRecovery(ctx, &pb.ConfirmRecovery{Users: true})
+	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Users: true})
 }
 
 // ConfirmBackups says that the cluster has backups only at the URLs that it knows, and at these.
 // After a recovery of the meta range, no erasure counts as hidden until then.
 func (c *Client) ConfirmBackups(ctx context.Context, urls ...string) error {
-	return c.confirmRecovery(ctx, &pb.ConfirmRecovery{Backups: true, Urls: urls})
+	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Backups: true, Urls: urls})
 }
 
 // ConfirmResends says that no transaction that a recovery has cut will be sent again. It is needed only if the recovery's gaps
 // begin before an upgrade from release 0.5.0 or earlier, and an error then asks for it.
 func (c *Client) ConfirmResends(ctx context.Context) error {
-	return c.confirmRecovery(ctx, &pb.ConfirmRecovery{Resends: true})
+	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Resends: true})
 }
 
-func (c *Client) confirmRecovery(ctx context.Context, what *pb.ConfirmRecovery) error {
+func (c rescuer) confirmRecovery(ctx context.Context, what *pb.ConfirmRecovery) error {
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ConfirmRecovery{ConfirmRecovery: what}})
 	return err
 }
@@ -159,3 +159,8 @@ func recoveredRangeOf(r *pb.RecoveredRange) RecoveredRange {
 		Source: RecoverySource(r.Source), Node: r.Node, Bytes: r.Bytes, UnconfirmedFrom: Timestamp(r.UnconfirmedFrom),
 	}
 }
+
+// rescuer has the steps of recoveries and of backups that are no part of the API.
+type rescuer struct{ *Client }
+
+func (c *Client) rescue() rescuer { return rescuer{c} }

@@ -78,9 +78,9 @@ func (c *Client) CutTransactions(ctx context.Context, r Recovery, opts CutOption
 		}
 		ctx, erased := WatchErased(ctx)
 		stranded := strandedIn(r.record)
-		cuts, err := c.findCuts(ctx, r, opts, stranded)
+		cuts, err := c.rescue().findCuts(ctx, r, opts, stranded)
 		if err == nil {
-			err = c.dropRetried(ctx, r, stranded)
+			err = c.rescue().dropRetried(ctx, r, stranded)
 		}
 		if err != nil {
 			yield(CutTransaction{}, failure(ctx, err))
@@ -114,7 +114,7 @@ func (r Recovery) unconfirmed(v *pb.KeyVersion, stranded bool) bool {
 // findCuts returns the commits that lack writes or are unconfirmed, and removes from stranded every transaction that has committed.
 //
 // It adds up the commits of one transaction. A survivor that was a deposed leader may have a part of one try, and the sound ranges the rest of the next.
-func (c *Client) findCuts(ctx context.Context, r Recovery, opts CutOptions, stranded map[sender][]Span) (cuts []*CutTransaction, _ error) {
+func (c rescuer) findCuts(ctx context.Context, r Recovery, opts CutOptions, stranded map[sender][]Span) (cuts []*CutTransaction, _ error) {
 	t, bySender, fixed := new(CutTransaction), map[sender]*CutTransaction{}, partsOfFixes{}
 	for event, err := range c.survivingCommits(ctx, r, opts.From) {
 		if err != nil {
@@ -198,7 +198,7 @@ func notePartOfBatch(stranded map[sender][]Span, v *pb.KeyVersion) {
 }
 
 // dropRetried removes from stranded the transactions that their clients have sent again since the recovery, with success.
-func (c *Client) dropRetried(ctx context.Context, r Recovery, stranded map[sender][]Span) error {
+func (c rescuer) dropRetried(ctx context.Context, r Recovery, stranded map[sender][]Span) error {
 	if len(stranded) == 0 {
 		return nil
 	}
@@ -219,7 +219,7 @@ func (c *Client) dropRetried(ctx context.Context, r Recovery, stranded map[sende
 }
 
 // survivingCommits is a feed of all keys through a recovery's gaps. A stranded transaction may have committed before those, but not before its lock.
-func (c *Client) survivingCommits(ctx context.Context, r Recovery, from Timestamp) iter.Seq2[feed.Event, error] {
+func (c rescuer) survivingCommits(ctx context.Context, r Recovery, from Timestamp) iter.Seq2[feed.Event, error] {
 	start := int64(r.Exact())
 	for _, l := range r.record.Stranded {
 		start = min(start, l.Stamp)

@@ -54,10 +54,10 @@ func (c *Client) Restore(ctx context.Context, url string, opts RestoreOptions) (
 		Init: &pb.Init{Addresses: opts.Addresses, SplitKeys: opts.SplitKeys, Settings: opts.Settings.wire(), Nodes: opts.Nodes, Call: c.rt.Uint64()},
 	}}}
 	// Two nodes might choose different founders, so one is picked, and no other is ever asked.
-	_, leader, err := c.askAmong(ctx, c.router.Expand(ctx, c.endpoints), &pb.Request{Op: &pb.Request_Hello{Hello: new(pb.Hello)}})
+	_, leader, err := c.rescue().askAmong(ctx, c.router.Expand(ctx, c.endpoints), &pb.Request{Op: &pb.Request_Hello{Hello: new(pb.Hello)}})
 	for err == nil {
 		var resp *pb.Response
-		resp, _, err = c.askAmong(ctx, []string{leader}, req)
+		resp, _, err = c.rescue().askAmong(ctx, []string{leader}, req)
 		p := resp.GetRestoreProgress()
 		restored := Restored{
 			Timestamp(p.GetAt()), Timestamp(p.GetFrom()), Timestamp(p.GetUsersAt()), int(p.GetReplicas()), int(p.GetReplicasDone()), p.GetBytes(), p.GetTrouble(),
@@ -81,7 +81,7 @@ func outOfTouch(err error) bool {
 }
 
 // askAmong sends a request to addresses in turn until one answers, and says which. It begins no try after the client's timeout.
-func (c *Client) askAmong(ctx context.Context, addresses []string, req *pb.Request) (*pb.Response, string, error) {
+func (c rescuer) askAmong(ctx context.Context, addresses []string, req *pb.Request) (*pb.Response, string, error) {
 	if err := kinds.Check(req); err != nil {
 		return nil, "", err
 	}
@@ -94,12 +94,12 @@ func (c *Client) askAmong(ctx context.Context, addresses []string, req *pb.Reque
 	}
 }
 
-func (c *Client) inspectBackup(ctx context.Context, addresses []string, what *pb.InspectBackup) (*pb.BackupInspection, error) {
+func (c rescuer) inspectBackup(ctx context.Context, addresses []string, what *pb.InspectBackup) (*pb.BackupInspection, error) {
 	resp, _, err := c.askAmong(ctx, addresses, &pb.Request{Op: &pb.Request_InspectBackup{InspectBackup: what}})
 	return resp.GetBackupInspection(), failure(ctx, err)
 }
 
-func (c *Client) listChains(ctx context.Context, url string) (*pb.BackupInspection, error) {
+func (c rescuer) listChains(ctx context.Context, url string) (*pb.BackupInspection, error) {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
 	found, err := c.inspectBackup(ctx, c.router.Expand(ctx, c.endpoints), &pb.InspectBackup{Url: url})
@@ -132,7 +132,7 @@ func backupsOf(found *pb.BackupInspection) Backups {
 
 // ListBackups says which moments the backups at a URL can restore. It reads little, and so finds little of any damage.
 func (c *Client) ListBackups(ctx context.Context, url string) (Backups, error) {
-	found, err := c.listChains(ctx, url)
+	found, err := c.rescue().listChains(ctx, url)
 	return backupsOf(found), err
 }
 
@@ -147,7 +147,7 @@ type VerifyOptions struct {
 // VerifyBackups has the nodes read every file of the backups at a URL, and check it. If it finds damage, the error is ErrConflict
 // and the result lists the files. The client's timeout does not bound it.
 func (c *Client) VerifyBackups(ctx context.Context, url string, opts VerifyOptions) (Backups, error) {
-	found, err := c.listChains(ctx, url)
+	found, err := c.rescue().listChains(ctx, url)
 	if err != nil {
 		return Backups{}, err
 	}
@@ -207,7 +207,7 @@ func (v *verification) hasExpired(ctx context.Context, full Timestamp) bool {
 // chain verifies a backup and all that it rests on.
 func (v *verification) chain(ctx context.Context, id *pb.BackupID) error {
 	for records := ""; id.GetAt() != 0; {
-		found, err := v.inspectBackup(ctx, v.seeds, &pb.InspectBackup{Url: v.url, Manifest: id})
+		found, err := v.rescue().inspectBackup(ctx, v.seeds, &pb.InspectBackup{Url: v.url, Manifest: id})
 		m := found.GetManifest()
 		if v.found.Damage = append(v.found.Damage, found.GetDamage()...); m == nil {
 			return err
@@ -236,7 +236,7 @@ func (v *verification) files(ctx context.Context, files []*pb.BackupFile) (faile
 			batch := files[:n]
 			files = files[n:]
 			v.mu.Unlock()
-			found, err := v.inspectBackup(ctx, append([]string{v.nodes[node]}, v.seeds...), &pb.InspectBackup{Url: v.url, Verify: batch})
+			found, err := v.rescue().inspectBackup(ctx, append([]string{v.nodes[node]}, v.seeds...), &pb.InspectBackup{Url: v.url, Verify: batch})
 			v.mu.Lock()
 			failed, v.found.Damage = cmp.Or(failed, err), append(v.found.Damage, found.GetDamage()...)
 			if v.found.Files, v.found.Bytes = v.found.Files+n, v.found.Bytes+size; v.progress != nil {

@@ -156,7 +156,7 @@ func rewindOf(j *pb.Job) Rewind {
 	return r
 }
 
-func (c *Client) askRewind(ctx context.Context, req *pb.Request) (Rewind, error) {
+func (c planner) askRewind(ctx context.Context, req *pb.Request) (Rewind, error) {
 	resp, err := c.ask(ctx, req)
 	return rewindOf(resp.GetJob()), err
 }
@@ -167,7 +167,7 @@ func (c *Client) Rewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
 	if err != nil {
 		return r, err
 	}
-	return c.await(ctx, r, nil)
+	return c.plans().await(ctx, r, nil)
 }
 
 // Undo puts back what a rewind changed, transaction by transaction. One is left as it is if any of its keys
@@ -185,18 +185,18 @@ func (c *Client) Undo(ctx context.Context, id uint64, reason string) (Rewind, er
 // After ErrUnknownOutcome, Rewinds shows whether it was recorded. If it is not listed then, it never runs.
 func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, error) {
 	const searches = 3
-	plan, list, err := c.outline(plan, c.lists.spans)
+	plan, list, err := c.plans().outline(plan, c.lists.spans)
 	if err != nil {
 		return Rewind{}, failure(ctx, err)
 	}
 	for search := 1; ; search++ {
-		completed, start, pin, err := c.complete(ctx, plan, c.router.HoldPatiently)
+		completed, start, pin, err := c.plans().complete(ctx, plan, c.router.HoldPatiently)
 		var allLeft error
 		if errors.Is(err, ErrInvalid) && plan.Token != "" && !plan.IgnoreAlwaysLeave { // the settings may have changed since the token was used
 			regardless := plan
 			regardless.IgnoreAlwaysLeave, allLeft = true, err
 			pin.Release()
-			if completed, start, pin, err = c.complete(ctx, regardless, c.router.HoldPatiently); start != nil {
+			if completed, start, pin, err = c.plans().complete(ctx, regardless, c.router.HoldPatiently); start != nil {
 				start.IgnoreAlwaysLeave = false
 			}
 		}
@@ -207,7 +207,7 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 		}
 		if errors.Is(err, ErrNotFound) && plan.Token != "" && start.GetFoundTo() { // the writes may have expired since the token was used
 			start.To = 1
-			if r, err := c.start(ctx, start); !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrTooOld) {
+			if r, err := c.plans().start(ctx, start); !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrTooOld) {
 				pin.Release()
 				return r, err
 			}
@@ -216,7 +216,7 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 			err = checkInUpgrade(ctx, c, start)
 		}
 		if err == nil && list != nil {
-			err = c.upload(ctx, list, start)
+			err = c.plans().upload(ctx, list, start)
 		}
 		if err != nil {
 			pin.Release()
@@ -224,9 +224,9 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 		}
 		if allLeft != nil {
 			pin.Release()
-			return c.startedEarlier(ctx, start, allLeft)
+			return c.plans().startedEarlier(ctx, start, allLeft)
 		}
-		r, err := c.start(ctx, start)
+		r, err := c.plans().start(ctx, start)
 		// A To that was found by a user who may not pin it may have left the window since.
 		if pin.Release(); completed.To == plan.To || search == searches || !errors.Is(err, ErrTooOld) {
 			return r, err
@@ -234,7 +234,7 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 	}
 }
 
-func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
+func (c planner) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
 	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}
 	// The token lets any node recognize a retry.
 	if len(start.Token) == 0 {
@@ -261,7 +261,7 @@ func (c *Client) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 }
 
 // startedEarlier returns the rewind that a request's token has started, or else the refusal. It starts none.
-func (c *Client) startedEarlier(ctx context.Context, start *pb.StartRewind, refusal error) (Rewind, error) {
+func (c planner) startedEarlier(ctx context.Context, start *pb.StartRewind, refusal error) (Rewind, error) {
 	start.Ticket = pb.VoidTicket
 	r, err := c.askRewind(ctx, &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}})
 	if err == nil && r.ID == 0 {
@@ -277,14 +277,14 @@ func (c *Client) startedEarlier(ctx context.Context, start *pb.StartRewind, refu
 // and ErrUnknownOutcome if the wait ended first. The rewind then carries on unless it is cancelled.
 // For a fix it waits for as long as the cluster answers.
 func (c *Client) WaitRewind(ctx context.Context, id uint64, progress func(Rewind)) (Rewind, error) {
-	return c.await(ctx, Rewind{ID: id}, progress)
+	return c.plans().await(ctx, Rewind{ID: id}, progress)
 }
 
 func pollRewind(id uint64) *pb.Request {
 	return &pb.Request{TimeoutMs: uint32(rewindPoll.Milliseconds()), Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, Wait: true}}}
 }
 
-func (c *Client) await(unbounded context.Context, last Rewind, progress func(Rewind)) (Rewind, error) {
+func (c planner) await(unbounded context.Context, last Rewind, progress func(Rewind)) (Rewind, error) {
 	ctx, cancel := c.bounded(unbounded)
 	defer cancel()
 	req := pollRewind(last.ID)
@@ -336,13 +336,13 @@ func (r Rewind) ending(kind string) error {
 
 // GetRewind returns a rewind's record, with all its spans.
 func (c *Client) GetRewind(ctx context.Context, id uint64) (Rewind, error) {
-	r, err := c.askRewind(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
-	return c.withWarnings(ctx, r), err
+	r, err := c.plans().askRewind(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
+	return c.plans().withWarnings(ctx, r), err
 }
 
 // CancelRewind stops a rewind so that it changes nothing. Once it has committed, the error is ErrConflict.
 func (c *Client) CancelRewind(ctx context.Context, id uint64) (Rewind, error) {
-	return c.askRewind(ctx, &pb.Request{Op: &pb.Request_CancelRewind{CancelRewind: &pb.CancelRewind{Id: id}}})
+	return c.plans().askRewind(ctx, &pb.Request{Op: &pb.Request_CancelRewind{CancelRewind: &pb.CancelRewind{Id: id}}})
 }
 
 // Rewinds lists every rewind there has been, newest first.
@@ -369,15 +369,15 @@ func (c *Client) Rewinds(ctx context.Context) iter.Seq2[Rewind, error] {
 // needs the history from the rewind's To onward, so it works while that is in the window or pinned.
 // If the rewind's record is Partial, so is the list. The After of a key that it rewound is the version that the rewind made.
 func (c *Client) RewindChanges(ctx context.Context, id uint64, opts ChangeOptions) *Listing[Change] {
-	return listChanges(c.rewindPages(ctx, id, opts, false))
+	return listChanges(c.plans().rewindPages(ctx, id, opts, false))
 }
 
 // RewindSummary totals RewindChanges on the nodes.
 func (c *Client) RewindSummary(ctx context.Context, id uint64) (Summary, error) {
-	return summarize(c.rewindPages(ctx, id, ChangeOptions{}, true))
+	return summarize(c.plans().rewindPages(ctx, id, ChangeOptions{}, true))
 }
 
-func (c *Client) rewindPages(ctx context.Context, id uint64, opts ChangeOptions, summary bool) iter.Seq2[*pb.PageResult, error] {
+func (c planner) rewindPages(ctx context.Context, id uint64, opts ChangeOptions, summary bool) iter.Seq2[*pb.PageResult, error] {
 	var r rewinding
 	pages := c.deferred(ctx, func() (_ query, err error) {
 		if r, err = c.committed(ctx, id); err != nil {

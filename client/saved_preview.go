@@ -40,7 +40,7 @@ type SavedPreview struct {
 
 // SavedPreview returns the preview that has an id, or ErrNotFound.
 func (c *Client) SavedPreview(ctx context.Context, id string) (SavedPreview, error) {
-	saved, err := c.savedPreview(ctx, id)
+	saved, err := c.plans().savedPreview(ctx, id)
 	if err != nil {
 		return SavedPreview{}, err
 	} else if saved.Plan.Fix != nil {
@@ -58,7 +58,7 @@ func (c *Client) SavedPreview(ctx context.Context, id string) (SavedPreview, err
 	return SavedPreview{ID: id, Plan: plan, At: at, User: saved.User, Expires: Timestamp(saved.Expires)}, nil
 }
 
-func (c *Client) savedPreview(ctx context.Context, id string) (*pb.SavedPreview, error) {
+func (c planner) savedPreview(ctx context.Context, id string) (*pb.SavedPreview, error) {
 	if err := keys.CheckPreviewID(id); err != nil {
 		return nil, failure(ctx, err)
 	}

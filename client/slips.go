@@ -21,7 +21,7 @@ import (
 // the kinds UnmatchedSpans, UnmatchedNames, EarlierWrites and EarlierUnchecked, and with an error, those found by then.
 // It may be called after the rewind too.
 func (c *Client) CheckPlan(ctx context.Context, plan RewindPlan) ([]Warning, error) {
-	p, err := c.openPreview(ctx, plan)
+	p, err := c.plans().openPreview(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +95,7 @@ func (p *Preview) findUnmatched(ctx context.Context, at Timestamp) error {
 	}
 	switch {
 	case errors.Is(err, ErrTooOld) && len(p.meant.Leave) > 0: // left keys need no pin inside the spans either
-		return p.client.checkWindow(ctx, p.meant, at)
+		return p.client.plans().checkWindow(ctx, p.meant, at)
 	case err != nil || p.Plan.Undo != 0:
 		return err
 	case len(unmatched) == asked && !p.meant.selective():
@@ -214,7 +214,7 @@ func (p *Preview) choosesAny(ctx context.Context, at Timestamp, filter *pb.Filte
 		if len(spans) == 0 {
 			return false, nil
 		}
-		_, first, err := p.client.chosen(ctx, query{spans: spansOf(spans), at: at, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}}, p.To, filter)
+		_, first, err := p.client.plans().chosen(ctx, query{spans: spansOf(spans), at: at, limit: 1, opts: route.ReadOptions{Pinned: p.pin.Held()}}, p.To, filter)
 		return first != 0, err
 	}
 	if found, err := in(p.meant.switched); found || err != nil {
@@ -233,7 +233,7 @@ func (p *Preview) choosesAny(ctx context.Context, at Timestamp, filter *pb.Filte
 // With a list of transactions it looks only for those, and for earlier matches of an expression that made the list.
 // Whoever made it has passed over the others, but could not see these.
 func (p *Preview) countEarlier(ctx context.Context) error {
-	p.earlierMatches = p.client.warnOfEarlierMatches(ctx, p.meant.Job)
+	p.earlierMatches = p.client.plans().warnOfEarlierMatches(ctx, p.meant.Job)
 	if len(p.Filter.Tags)+len(p.Filter.TagPrefixes) == 0 || p.Filter.Transaction.Given() {
 		return nil
 	}
@@ -243,12 +243,12 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 	}
 	searched := p.To
 	if p.Filter.List != nil {
-		return p.client.fromEarliestUnder(policyOf(policy.GetPolicy()), p.meant.switched, false, func(from Timestamp, _ bool) error {
+		return p.client.plans().fromEarliestUnder(policyOf(policy.GetPolicy()), p.meant.switched, false, func(from Timestamp, _ bool) error {
 			p.findExpired(ctx, policy.GetPolicy(), []edge{{p.meant.switched, min(from, p.To)}})
 			return nil
 		})
 	} else if p.givenTo {
-		err = p.client.fromEarliestUnder(policyOf(policy.GetPolicy()), p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
+		err = p.client.plans().fromEarliestUnder(policyOf(policy.GetPolicy()), p.meant.switched, false, func(from Timestamp, _ bool) (err error) {
 			searched = min(from, p.To)
 			p.Earlier, p.FirstEarlier, err = p.chosenBetween(ctx, p.meant.switched, from, p.To, fromTheEdge)
 			return err
@@ -278,7 +278,7 @@ func (p *Preview) countEarlier(ctx context.Context) error {
 // chosenBetween counts the chosen writes after from and up to a time. It leaves out those that rewinds have taken back since.
 func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upTo Timestamp, opts route.ReadOptions) (uint64, Timestamp, error) {
 	q := query{spans: spansOf(spans), at: upTo, opts: opts}
-	n, first, err := p.client.chosen(ctx, q, from, p.meant.Rule.Filter)
+	n, first, err := p.client.plans().chosen(ctx, q, from, p.meant.Rule.Filter)
 	if err != nil || first == 0 {
 		return n, first, err
 	}
@@ -287,7 +287,7 @@ func (p *Preview) chosenBetween(ctx context.Context, spans []*pb.Span, from, upT
 	if q.at, err = p.client.instant(ctx, q.spans, AsOfNow, upTo); err != nil {
 		return 0, 0, err
 	}
-	return p.client.countChosen(ctx, q, &pb.ChosenQuery{From: int64(max(from, first-1)), Filter: earlier, InForce: true})
+	return p.client.plans().countChosen(ctx, q, &pb.ChosenQuery{From: int64(max(from, first-1)), Filter: earlier, InForce: true})
 }
 
 func (p *Preview) findUnpinned(ctx context.Context) error {

@@ -114,11 +114,11 @@ func (c *Client) StoreTransactionList(ctx context.Context, l *TransactionList, s
 	if err != nil {
 		return err
 	}
-	return c.sendList(ctx, l, set)
+	return c.plans().sendList(ctx, l, set)
 }
 
 // sendList makes sure that the cluster has a list, which may be nil, for a rewind of some spans.
-func (c *Client) sendList(ctx context.Context, l *TransactionList, spans []*pb.Span) error {
+func (c planner) sendList(ctx context.Context, l *TransactionList, spans []*pb.Span) error {
 	for offset, piece := 0, keys.TransactionSet(nil); l != nil; {
 		put := &pb.PutTransactionList{List: l.wire, Offset: uint64(offset), Ids: piece, Spans: spans[:min(1, len(spans))]}
 		resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_PutTransactionList{PutTransactionList: put}})

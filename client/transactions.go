@@ -19,26 +19,26 @@ type TransactionOptions struct {
 
 // Transactions lists the transactions that the rewind would keep, discard or cut, in commit order.
 func (p *Preview) Transactions(ctx context.Context, opts TransactionOptions) iter.Seq2[Transaction, error] {
-	return p.client.transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) { return p.meant.question(p.At), nil, nil })
+	return p.client.plans().transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) { return p.meant.question(p.At), nil, nil })
 }
 
 // PlanTransactions is Preview.Transactions for a preview that has been closed, given its Plan and its At.
 // An at of 0 means AsOfNow.
 func (c *Client) PlanTransactions(ctx context.Context, plan RewindPlan, at Timestamp, opts TransactionOptions) iter.Seq2[Transaction, error] {
-	return c.transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) {
-		meant, at, err := c.reopen(ctx, plan, at)
+	return c.plans().transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) {
+		meant, at, err := c.plans().reopen(ctx, plan, at)
 		if err != nil {
 			return nil, nil, err
 		}
-		return meant.question(at), nil, c.checkWindow(ctx, meant, at)
+		return meant.question(at), nil, c.plans().checkWindow(ctx, meant, at)
 	})
 }
 
 // RewindTransactions lists the transactions that a committed rewind kept, discarded or cut, in commit
 // order. It needs the same history as RewindChanges.
 func (c *Client) RewindTransactions(ctx context.Context, id uint64, opts TransactionOptions) iter.Seq2[Transaction, error] {
-	return c.transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) {
-		r, err := c.whole(ctx, id)
+	return c.plans().transactions(ctx, opts, func() (*pb.PreviewRewind, *pb.Account, error) {
+		r, err := c.plans().whole(ctx, id)
 		if err == nil && r.PartialLeave && r.Undoes == 0 { // they are listed with their writes there
 			err = errorf(ErrDenied, "the user has rights over only some of the keys that rewind %d left", id)
 		}
@@ -49,12 +49,12 @@ func (c *Client) RewindTransactions(ctx context.Context, id uint64, opts Transac
 			return nil, nil, errorf(ErrInvalid, "rewind %d went key by key, before Ebb recorded which transactions that cut; list its conflicts instead", id)
 		}
 		// The rule held at the commit, so a plan made as of just before it is the one that was carried out.
-		return r.question(Timestamp(r.At - 1)), r.Account, c.checkWindow(ctx, r, Timestamp(r.At-1))
+		return r.question(Timestamp(r.At - 1)), r.Account, c.plans().checkWindow(ctx, r, Timestamp(r.At-1))
 	})
 }
 
 // transactions is given the question to ask and, for a rewind that has committed, its account.
-func (c *Client) transactions(ctx context.Context, opts TransactionOptions, which func() (*pb.PreviewRewind, *pb.Account, error)) iter.Seq2[Transaction, error] {
+func (c planner) transactions(ctx context.Context, opts TransactionOptions, which func() (*pb.PreviewRewind, *pb.Account, error)) iter.Seq2[Transaction, error] {
 	return func(yield func(Transaction, error) bool) {
 		question, recorded, err := which()
 		if opts.Skip < 0 || opts.Limit < 0 {

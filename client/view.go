@@ -28,20 +28,20 @@ func (p *Preview) View(ctx context.Context) (*View, error) {
 	if p.meant.list != nil {
 		return nil, errorf(ErrLimit, "a preview of so many keys cannot be read")
 	}
-	return p.client.view(ctx, p.meant.question(p.At), p.id)
+	return p.client.plans().view(ctx, p.meant.question(p.At), p.id)
 }
 
 // View returns the data as the rewind of a saved preview would leave it.
 func (c *Client) View(ctx context.Context, id string) (*View, error) {
-	saved, err := c.savedPreview(ctx, id)
+	saved, err := c.plans().savedPreview(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return c.view(ctx, saved.Question, id)
+	return c.plans().view(ctx, saved.Question, id)
 }
 
-func (c *Client) view(ctx context.Context, question *pb.PreviewRewind, id string) (*View, error) {
-	v := &View{c, Timestamp(question.At), &pb.AfterRewind{Spans: question.Spans, To: question.To, Rule: question.Rule, Fix: question.Fix}}
+func (c planner) view(ctx context.Context, question *pb.PreviewRewind, id string) (*View, error) {
+	v := &View{c.Client, Timestamp(question.At), &pb.AfterRewind{Spans: question.Spans, To: question.To, Rule: question.Rule, Fix: question.Fix}}
 	if !question.Rule.Selective() && question.Fix == nil {
 		return v, nil
 	}

@@ -89,7 +89,7 @@ func (p *Preview) warn(ctx context.Context, uncounted bool) {
 		return t.LastWrite < p.At.Add(-recentWrite) || strings.HasPrefix(t.Tag, pb.RewindTagPrefix)
 	})
 	if p.meant.selective() {
-		if p.Plan.Undo == 0 && p.lastChosen > p.At.Add(-recentWrite) && (p.Filter.Until == 0 || p.Filter.Until > p.At) && !p.client.frozen(ctx, p.Filter, p.meant.switched) {
+		if p.Plan.Undo == 0 && p.lastChosen > p.At.Add(-recentWrite) && (p.Filter.Until == 0 || p.Filter.Until > p.At) && !p.client.plans().frozen(ctx, p.Filter, p.meant.switched) {
 			add(StillWriting, "the filter chooses a write of %s, and may choose more: writes before the rewind commits are taken back too, and later ones stay", p.ageOf(p.lastChosen))
 		}
 	} else if len(writing) > 0 {
@@ -141,7 +141,7 @@ func (p *Preview) ageOf(at Timestamp) string {
 }
 
 // frozen reports whether one freeze is known to refuse every write that a filter chooses in a set of spans.
-func (c *Client) frozen(ctx context.Context, filter Filter, set []*pb.Span) bool {
+func (c planner) frozen(ctx context.Context, filter Filter, set []*pb.Span) bool {
 	freezes, _ := c.Freezes(ctx) // without them, the warning stands
 	return slices.ContainsFunc(freezes, func(f Freeze) bool {
 		spans, _ := wireSpans(f.Spans)

@@ -13,7 +13,7 @@ func (c *Client) UnseenWriters(ctx context.Context, spans []Span, f Filter) (uns
 	search := func(names []string, alone func(name string) Filter) (missing []string) {
 		for i := 0; i < len(names) && err == nil; i++ {
 			var wrote bool
-			if wrote, err = c.hasWritten(ctx, set, alone(names[i])); !wrote && err == nil {
+			if wrote, err = c.plans().hasWritten(ctx, set, alone(names[i])); !wrote && err == nil {
 				missing = append(missing, names[i])
 			}
 		}
@@ -25,7 +25,7 @@ func (c *Client) UnseenWriters(ctx context.Context, spans []Span, f Filter) (uns
 	return unseen, err
 }
 
-func (c *Client) hasWritten(ctx context.Context, spans []*pb.Span, f Filter) (bool, error) {
+func (c planner) hasWritten(ctx context.Context, spans []*pb.Span, f Filter) (bool, error) {
 	var first Timestamp
 	err := c.fromEarliest(ctx, spans, false, func(from Timestamp, _ bool) (err error) {
 		q := query{spans: spansOf(spans), limit: 1, opts: fromTheEdge}

@@ -14,7 +14,7 @@ import (
 const spelledSpans = 20
 
 // planArgs returns the arguments of the command that runs a plan.
-func (a *app) planArgs(plan client.RewindPlan) []string {
+func (a repairCommands) planArgs(plan client.RewindPlan) []string {
 	var args []string
 	switch {
 	case plan.Undo != 0:
@@ -58,12 +58,12 @@ func (a *app) planArgs(plan client.RewindPlan) []string {
 	return args
 }
 
-func (a *app) previewCommand(plan client.RewindPlan) string {
+func (a repairCommands) previewCommand(plan client.RewindPlan) string {
 	return a.command(append(a.planArgs(plan), "--dry-run")...)
 }
 
 // refusedCommand is previewCommand for a plan that was refused, perhaps for its limit on discards.
-func (a *app) refusedCommand(plan client.RewindPlan) string {
+func (a repairCommands) refusedCommand(plan client.RewindPlan) string {
 	args := a.planArgs(plan)
 	if plan.MaxDiscards != nil && plan.Undo == 0 {
 		args = append(args, "--max-discards", strconv.FormatUint(*plan.MaxDiscards, 10))
@@ -71,13 +71,13 @@ func (a *app) refusedCommand(plan client.RewindPlan) string {
 	return a.command(append(args, "--dry-run")...)
 }
 
-func (a *app) printAlternatives(alternatives []view.Alternative) {
+func (a repairCommands) printAlternatives(alternatives []view.Alternative) {
 	for _, alt := range alternatives {
 		a.printf("%s:\n  %s", alt.Why, a.previewCommand(alt.Plan))
 	}
 }
 
-func (a *app) outcomeOf(ctx context.Context, plan client.RewindPlan, account client.Account, done bool) view.Outcome {
+func (a repairCommands) outcomeOf(ctx context.Context, plan client.RewindPlan, account client.Account, done bool) view.Outcome {
 	outcome, err := view.OutcomeOf(ctx, a.client, plan, account, done)
 	if err != nil {
 		a.notef("WARNING: if rewind %d is itself an undo, what is said here to be put back may be taken back. Its record could not be read: %v", plan.Undo, err)
@@ -85,14 +85,14 @@ func (a *app) outcomeOf(ctx context.Context, plan client.RewindPlan, account cli
 	return outcome
 }
 
-func (a *app) printRediscarded(outcome view.Outcome) {
+func (a repairCommands) printRediscarded(outcome view.Outcome) {
 	if outcome.Rediscards() {
 		a.printf("To list those that it discarded: %s", a.command("rewinds", strconv.FormatUint(outcome.Redone.ID, 10), "--transactions"))
 	}
 }
 
 // printAccount says what a committed rewind did to transactions, starting with whatever still needs a person.
-func (a *app) printAccount(ctx context.Context, job client.Rewind, plan client.RewindPlan) {
+func (a repairCommands) printAccount(ctx context.Context, job client.Rewind, plan client.RewindPlan) {
 	id := strconv.FormatUint(job.ID, 10)
 	outcome := a.outcomeOf(ctx, plan, job.Account, true)
 	a.printDrift(job)

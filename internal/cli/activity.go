@@ -93,7 +93,7 @@ func (a *app) activity(ctx context.Context, f *activityFlags) error {
 		a.printf("\nThe deploy that appeared last has %s, of which %s came last. To see what undoing one would change:", text.Count(len(newest), "tag"), view.Tag(newest[0].Tag))
 	}
 	for _, tag := range newest[:min(len(newest), int(f.tags))] {
-		a.printf("  %s", a.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: view.OnlyTag(tag.Tag)}))
+		a.printf("  %s", a.repairs().previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: view.OnlyTag(tag.Tag)}))
 	}
 	if view.UntaggedSince(activity, newest) {
 		a.printf("There have also been writes without a tag since then, and a new writer among those cannot be told from the old ones.")

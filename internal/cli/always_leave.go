@@ -24,7 +24,7 @@ func (f *leavingFlags) add(cmd *cobra.Command) {
 	cmd.Flags().StringArrayVar(&f.stop, "stop-leaving", nil, "take the prefix `P` off that list (repeatable)")
 }
 
-func (a *app) changeAlwaysLeave(ctx context.Context, f leavingFlags) (client.Policy, error) {
+func (a adminCommands) changeAlwaysLeave(ctx context.Context, f leavingFlags) (client.Policy, error) {
 	add, badAdd := a.bytesOfAll(f.leave)
 	remove, badRemove := a.bytesOfAll(f.stop)
 	if err := cmp.Or(badAdd, badRemove); err != nil {

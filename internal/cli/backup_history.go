@@ -108,7 +108,7 @@ func (s backupSearch) repairOf(ctx context.Context, spans []client.Span, damage 
 			plan = client.RewindPlan{Spans: spans, To: first.At - 1, Filter: view.OnlyTag(first.Tag)}
 			plan.Filter.Until = last.At
 		}
-		return "The cluster still has that history, so a rewind can take it back:\n  " + s.previewCommand(plan)
+		return "The cluster still has that history, so a rewind can take it back:\n  " + s.repairs().previewCommand(plan)
 	}
 	if first.At <= s.From {
 		return fmt.Sprintf("Nothing can restore what came before it, since the backups reach back only to %s.", s.describe(s.From))
@@ -186,7 +186,7 @@ func (s backupSearch) printNewest(ctx context.Context, spans []client.Span, tag 
 	s.printf("\nThe writer that appeared last is %s.", view.Tag(tag.Tag))
 	switch {
 	case s.inWindow(ctx, tag.FirstWrite-1):
-		s.printf("To see what undoing it would change:\n  %s", s.previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: view.OnlyTag(tag.Tag)}))
+		s.printf("To see what undoing it would change:\n  %s", s.repairs().previewCommand(client.RewindPlan{Spans: spans, To: tag.FirstWrite - 1, Filter: view.OnlyTag(tag.Tag)}))
 	case slices.ContainsFunc(spans, client.Span.IsAll):
 		s.printf("For the restore that takes it back, name the keys that it damaged, with --prefix.")
 	default:

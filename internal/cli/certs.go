@@ -49,9 +49,9 @@ etcd's clients check the address, so name those they will use in --hosts.`,
 				return issueGatewayCerts(a, dir, hosts)
 			}
 			if renew || newToken {
-				return a.replaceCerts(dir, hosts, renew, newToken)
+				return a.admin().replaceCerts(dir, hosts, renew, newToken)
 			}
-			return a.issueCerts(dir, hosts)
+			return a.admin().issueCerts(dir, hosts)
 		},
 	}
 	flags := cmd.Flags()
@@ -66,7 +66,7 @@ etcd's clients check the address, so name those they will use in --hosts.`,
 	return cmd
 }
 
-func (a *app) issueCerts(dir string, hosts []string) error {
+func (a adminCommands) issueCerts(dir string, hosts []string) error {
 	if err := auth.Issue(dir, hosts); errors.Is(err, os.ErrExist) {
 		return usagef("%s is not empty, and nothing was changed; use another --dir, or --renew or --new-token", dir)
 	} else if err != nil {
@@ -83,7 +83,7 @@ func (a *app) issueCerts(dir string, hosts []string) error {
 	return nil
 }
 
-func (a *app) replaceCerts(dir string, hosts []string, renew, newToken bool) (err error) {
+func (a adminCommands) replaceCerts(dir string, hosts []string, renew, newToken bool) (err error) {
 	if len(hosts) > 0 && !renew {
 		return usagef("--hosts needs --renew")
 	}

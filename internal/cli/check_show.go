@@ -115,9 +115,9 @@ func (a checkCommands) printRepairs(ctx context.Context, c client.Check) {
 		case view.RepairOfWriter(w) != 0:
 			a.printf("To preview an undo of %s:\n  %s", w.Tag, a.command("undo", fmt.Sprint(view.RepairOfWriter(w)), "--dry-run"))
 		case c.Require == "":
-			a.printf("To preview taking back what %s has written since its first break:\n  %s", view.Tag(w.Tag), a.previewCommand(plan))
+			a.printf("To preview taking back what %s has written since its first break:\n  %s", view.Tag(w.Tag), a.repairs().previewCommand(plan))
 		default:
-			a.offerFixes(view.FixesOfBreaks(ctx, a.client, c, w))
+			a.repairs().offerFixes(view.FixesOfBreaks(ctx, a.client, c, w))
 		}
 	}
 	a.printf("Once it is repaired, end the alert:\n  %s", a.commandOn(c.Name, "check", "clear"))

@@ -48,7 +48,7 @@ func (f *chosenFlags) describe(s *spanFlags) {
 func (f *chosenFlags) given() bool { return len(f.files) > 0 || f.stored != nil || f.where != "" }
 
 // choose narrows a plan that is otherwise complete. unseen says that nobody will see its preview before it commits.
-func (a *app) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlags, unseen bool) (err error) {
+func (a repairCommands) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlags, unseen bool) (err error) {
 	if plan.Filter.List = f.stored; len(f.files) > 0 {
 		plan.Filter.List, err = a.readTransactions(f)
 	}
@@ -68,7 +68,7 @@ func (a *app) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlag
 	return err
 }
 
-func (a *app) readTransactions(chosen *chosenFlags) (*client.TransactionList, error) {
+func (a repairCommands) readTransactions(chosen *chosenFlags) (*client.TransactionList, error) {
 	defer a.busy("Reading the transactions").stop()
 	var ids []client.TransactionID
 	for _, path := range chosen.files {

@@ -75,7 +75,7 @@ func TestStatusOfAThousandNodesFitsAScreen(t *testing.T) {
 	for _, kind := range []string{"range_unavailable", "node_down", "under_replicated"} {
 		s.Problems = append(s.Problems, slices.Repeat([]client.Problem{{Kind: kind, Message: "message"}}, 50)...)
 	}
-	out := printed(func(a *app) { _ = a.printStatus(s, nil, nil, nil) })
+	out := printed(func(a *app) { _ = a.admin().printStatus(s, nil, nil, nil) })
 	if strings.Count(out, "\n") > 35 || !strings.HasPrefix(out, "PROBLEMS\n  range unavailable") ||
 		!strings.Contains(out, "666 of 1,000 up") || !strings.Contains(out, "0 of 334") || !strings.Contains(out, "and 45 more") {
 		t.Error(out)
@@ -195,13 +195,13 @@ func TestEveryListingReadsBack(t *testing.T) {
 func TestStatusKeepsANodesCountOfFurtherProblems(t *testing.T) {
 	problems := slices.Repeat([]client.Problem{{Kind: "under_replicated", Message: "a range"}}, 5)
 	problems = append(problems, client.Problem{Kind: "under_replicated", Message: "and 22 more like these"})
-	if out := printed(func(a *app) { a.printProblems(problems) }); !strings.Contains(out, "22 more") || strings.Contains(out, "--json") {
+	if out := printed(func(a *app) { a.admin().printProblems(problems) }); !strings.Contains(out, "22 more") || strings.Contains(out, "--json") {
 		t.Errorf("status prints:\n%s", out)
 	}
 }
 
 func TestStatusGivesNoAgeOfAnUnknownWindow(t *testing.T) {
-	if got := printed(func(a *app) { _ = a.printStatus(client.Status{Now: 1.8e15}, nil, nil, nil) }); strings.Contains(got, "readable from") {
+	if got := printed(func(a *app) { _ = a.admin().printStatus(client.Status{Now: 1.8e15}, nil, nil, nil) }); strings.Contains(got, "readable from") {
 		t.Errorf("status says:\n%s", got)
 	}
 }

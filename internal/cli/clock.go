@@ -21,7 +21,7 @@ func clockCommand(a *app) *cobra.Command {
 		Example: `  ebb clock
   ebb clock step`,
 		Args: arguments(0, 0),
-		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.showClocks(ctx) }),
+		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.admin().showClocks(ctx) }),
 	}
 	var yes bool
 	step := &cobra.Command{
@@ -31,7 +31,7 @@ func clockCommand(a *app) *cobra.Command {
 Check first that they are right. Cluster time never steps back: it gives up one second in twenty.`,
 		Example: "  ebb clock step",
 		Args:    arguments(0, 0),
-		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.stepClock(ctx, yes) }),
+		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.admin().stepClock(ctx, yes) }),
 	}
 	step.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	cmd.AddCommand(step, attestCommand(a))
@@ -59,21 +59,21 @@ Otherwise a read or a rewind to one of those dates will go to the wrong moment. 
 				bounds[i] = client.Timestamp(n)
 			}
 			span := client.Doubt{From: bounds[0], To: bounds[1]}
-			if err := a.takeWord(ctx, yes, fmt.Sprintf("dates may name the wrong moment unless cluster time was right %v", span), "Attest it?"); err != nil {
+			if err := a.admin().takeWord(ctx, yes, fmt.Sprintf("dates may name the wrong moment unless cluster time was right %v", span), "Attest it?"); err != nil {
 				return err
 			}
 			if err := a.client.AttestDates(ctx, span); err != nil {
 				return err
 			}
 			a.done()
-			return a.showClocks(ctx)
+			return a.admin().showClocks(ctx)
 		}),
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	return cmd
 }
 
-func (a *app) showClocks(ctx context.Context) error {
+func (a adminCommands) showClocks(ctx context.Context) error {
 	clocks, err := a.client.Clocks(ctx)
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (a *app) showClocks(ctx context.Context) error {
 	return a.printClocks(clocks)
 }
 
-func (a *app) stepClock(ctx context.Context, yes bool) error {
+func (a adminCommands) stepClock(ctx context.Context, yes bool) error {
 	clocks, err := a.client.Clocks(ctx)
 	if err != nil {
 		return err
@@ -107,7 +107,7 @@ func (a *app) stepClock(ctx context.Context, yes bool) error {
 	return a.printClocks(clocks)
 }
 
-func (a *app) printClocks(clocks client.Clocks) error {
+func (a adminCommands) printClocks(clocks client.Clocks) error {
 	disagreement := clocks.Check()
 	if a.json {
 		nodes := make([]object, len(clocks.Nodes))

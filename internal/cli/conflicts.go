@@ -10,7 +10,7 @@ import (
 )
 
 // listConflicts prints a rewind's conflicts as they stand, and leaves out those that later rewinds have settled.
-func (a *app) listConflicts(all iter.Seq2[view.Conflict, error]) error {
+func (a repairCommands) listConflicts(all iter.Seq2[view.Conflict, error]) error {
 	settled := 0
 	open := func(yield func(view.Conflict, error) bool) {
 		for c, err := range all {
@@ -25,7 +25,7 @@ func (a *app) listConflicts(all iter.Seq2[view.Conflict, error]) error {
 	if a.json {
 		appendLine = result.AppendConflict
 	}
-	n, err := list(a, open, func(c view.Conflict) int { return 2 * changeSize(c.Change) }, appendLine)
+	n, err := list(a.app, open, func(c view.Conflict) int { return 2 * changeSize(c.Change) }, appendLine)
 	if err == nil && settled > 0 {
 		a.notef("%s, and %s more that later rewinds have settled", text.Count(n, "key"), text.Number(settled))
 	} else if err == nil {

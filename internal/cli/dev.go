@@ -105,7 +105,7 @@ func (a *app) changeDevSettings(ctx context.Context, endpoints []string, changes
 	defer func() { _ = a.client.Close() }()
 	policy, err := a.client.Policy(ctx)
 	if err == nil {
-		_, err = a.changeSettings(ctx, changes, policy.Retention, yes)
+		_, err = a.admin().changeSettings(ctx, changes, policy.Retention, yes)
 	}
 	a.changed = false // the exit code describes how the cluster ended
 	return err

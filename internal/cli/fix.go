@@ -30,11 +30,6 @@ type fixFlags struct {
 	apply            string
 }
 
-// commonFixFlags are those that the short help shows.
-var commonFixFlags = []string{
-	"all", "prefix", "only-tag", "untagged", "to", "revert", "field", "additive", "where", "set", "old", "apply", "dry-run", "conflicts", "yes", "reason",
-}
-
 func fixCommand(a *app) *cobra.Command {
 	var what fixFlags
 	var how planFlags
@@ -65,16 +60,15 @@ nodes, and commits at one timestamp, with the tag fix:ID. ebb rewinds lists it, 
 		if err := how.check(a); err != nil {
 			return err
 		}
-		plan, err := a.fixPlan(ctx, &what, how, cmd.Flags())
+		plan, err := a.repairs().fixPlan(ctx, &what, how, cmd.Flags())
 		if err != nil {
 			return err
 		}
-		return a.fix(ctx, plan, how, what.chosen.skipUnjudged)
+		return a.repairs().fix(ctx, plan, how, what.chosen.skipUnjudged)
 	})
 	what.add(cmd)
 	how.addConsent(cmd)
 	how.addFixListings(cmd)
-	shortenHelp(cmd, commonFixFlags)
 	return cmd
 }
 
@@ -99,24 +93,6 @@ func (f *fixFlags) add(cmd *cobra.Command) {
 	f.old.add(cmd, "old", "with --set: the time `T` as of which the variable old has each row")
 	flags.StringVar(&f.apply, "apply", "", "commit the preview whose --dry-run gave this `ID`, or the draft in this file (- for standard input)")
 	_ = cmd.MarkFlagFilename("apply")
-}
-
-// shortenHelp has --help show only some of a command's flags, and adds --help-all.
-func shortenHelp(cmd *cobra.Command, common []string) {
-	all := cmd.Flags().Bool("help-all", false, "show the less common flags too")
-	run := cmd.RunE
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *all {
-			return cmd.Help()
-		}
-		return run(cmd, args)
-	}
-	cmd.SetHelpFunc(func(cmd *cobra.Command, args []string) {
-		cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
-			f.Hidden = f.Hidden || !*all && f.Name != "help-all" && !slices.Contains(common, f.Name)
-		})
-		cmd.Parent().HelpFunc()(cmd, args)
-	})
 }
 
 // check refuses flags that do not go together.
@@ -149,7 +125,7 @@ func (f *fixFlags) check(given func(flag string) bool) error {
 	return nil
 }
 
-func (a *app) fixPlan(ctx context.Context, f *fixFlags, how planFlags, flags *pflag.FlagSet) (plan client.FixPlan, err error) {
+func (a repairCommands) fixPlan(ctx context.Context, f *fixFlags, how planFlags, flags *pflag.FlagSet) (plan client.FixPlan, err error) {
 	if flags.Changed("apply") {
 		return a.appliedFix(ctx, f, flags)
 	}
@@ -175,7 +151,7 @@ func (a *app) fixPlan(ctx context.Context, f *fixFlags, how planFlags, flags *pf
 }
 
 // appliedFix returns the plan of a saved preview, or of a file.
-func (a *app) appliedFix(ctx context.Context, f *fixFlags, flags *pflag.FlagSet) (plan client.FixPlan, err error) {
+func (a repairCommands) appliedFix(ctx context.Context, f *fixFlags, flags *pflag.FlagSet) (plan client.FixPlan, err error) {
 	isID := keys.CheckPreviewID(f.apply) == nil
 	allowed := []string{"apply", "dry-run", "yes", "no-preview", "reason", "changes", "conflicts"}
 	if !isID {
@@ -200,7 +176,7 @@ func (a *app) appliedFix(ctx context.Context, f *fixFlags, flags *pflag.FlagSet)
 	return saved.Plan, err
 }
 
-func (a *app) readDraft(path, encoding string) (*client.Draft, error) {
+func (a repairCommands) readDraft(path, encoding string) (*client.Draft, error) {
 	if _, err := os.Stat(path); path != "-" && errors.Is(err, fs.ErrNotExist) {
 		return nil, usagef("%q is neither a file nor the id of a preview, which is the letter p and 12 hexadecimal digits", path)
 	}
@@ -224,7 +200,7 @@ func (a *app) readDraft(path, encoding string) (*client.Draft, error) {
 }
 
 // fixArgs returns the arguments of the command that runs a revert, or a set that a person is to complete.
-func (a *app) fixArgs(plan client.FixPlan) []string {
+func (a repairCommands) fixArgs(plan client.FixPlan) []string {
 	choice := plan.Choice()
 	choice.Dependents = client.KeepDependents
 	args := append([]string{"fix"}, a.planArgs(choice)[1:]...)

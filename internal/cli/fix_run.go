@@ -19,7 +19,7 @@ import (
 
 // This file previews a fix, carries it out, and shows its record.
 
-func (a *app) fix(ctx context.Context, plan client.FixPlan, f planFlags, skipUnjudged bool) error {
+func (a repairCommands) fix(ctx context.Context, plan client.FixPlan, f planFlags, skipUnjudged bool) error {
 	plan.Reason = cmp.Or(f.reason, plan.Reason)
 	var warnings []client.Warning
 	if !f.noPreview {
@@ -55,7 +55,7 @@ func (a *app) fix(ctx context.Context, plan client.FixPlan, f planFlags, skipUnj
 	return a.reportFix(job, warnings)
 }
 
-func (a *app) explainNoFix(err error, plan client.FixPlan) error {
+func (a repairCommands) explainNoFix(err error, plan client.FixPlan) error {
 	if !errors.Is(err, client.ErrNotFound) || plan.Filter.Empty() || len(plan.Spans) > spelledSpans {
 		return err
 	}
@@ -64,7 +64,7 @@ func (a *app) explainNoFix(err error, plan client.FixPlan) error {
 }
 
 // nothingMatches returns an error for a preview that has found nothing at all, as when a field's name is mistyped.
-func (a *app) nothingMatches(p *client.FixPreview) error {
+func (a repairCommands) nothingMatches(p *client.FixPreview) error {
 	switch r := p.Plan.Revert; {
 	case p.Account.Fixed+p.Account.Kept+p.Account.Unchanged > 0:
 		return nil
@@ -79,7 +79,7 @@ func (a *app) nothingMatches(p *client.FixPreview) error {
 	return exitf(exitNotFound, "no chosen write that is in force has changed anything, so there is nothing to fix")
 }
 
-func (a *app) dryRunFix(ctx context.Context, p *client.FixPreview, f changeFlags) error {
+func (a repairCommands) dryRunFix(ctx context.Context, p *client.FixPreview, f changeFlags) error {
 	if err := a.nothingMatches(p); err != nil {
 		return err
 	} else if f.wanted() {
@@ -103,13 +103,13 @@ func (a *app) dryRunFix(ctx context.Context, p *client.FixPreview, f changeFlags
 }
 
 // approveFix shows a preview where the person will see it, and asks unless told not to.
-func (a *app) approveFix(ctx context.Context, p *client.FixPreview, yes, skipUnjudged bool) (bool, error) {
+func (a repairCommands) approveFix(ctx context.Context, p *client.FixPreview, yes, skipUnjudged bool) (bool, error) {
 	if err := a.nothingMatches(p); err != nil {
 		return false, err
 	}
 	out, outcome := a, view.FixOutcome{Plan: p.Plan, Account: p.Account}
 	if a.json || !yes && !isTerminal(a.rawStdout) {
-		out = a.aside()
+		out = a.aside().repairs()
 	}
 	out.printFixPreview(p)
 	if !yes || p.Account.Writes() == 0 {
@@ -131,7 +131,7 @@ func (a *app) approveFix(ctx context.Context, p *client.FixPreview, yes, skipUnj
 	return err == nil, err
 }
 
-func (a *app) printFixPreview(p *client.FixPreview) {
+func (a repairCommands) printFixPreview(p *client.FixPreview) {
 	a.printf("Fix %s", view.FixScope(p.Plan, len(p.Plan.Spans)))
 	if leave := p.Plan.Leave; len(leave) > 0 {
 		a.printf("  but not %s", view.Spans(leave, len(leave)))
@@ -141,11 +141,11 @@ func (a *app) printFixPreview(p *client.FixPreview) {
 	}
 	a.printf("  %s\n", strings.Join(view.FixClauses(p.Plan, a.describe), "\n  "))
 	a.printf("%s", strings.Join(view.FixOutcome{Plan: p.Plan, Account: p.Account}.Lines(), "\n"))
-	printRows(a, "For example:", p.Samples, func(c client.FixChange) []any { return []any{"  " + text.Short(c.Key, 60), showFixChange(c)} })
-	printRows(a, "The first that stay:", p.Conflicts[:min(len(p.Conflicts), shownSamples)], func(c client.FixConflict) []any {
+	printRows(a.app, "For example:", p.Samples, func(c client.FixChange) []any { return []any{"  " + text.Short(c.Key, 60), showFixChange(c)} })
+	printRows(a.app, "The first that stay:", p.Conflicts[:min(len(p.Conflicts), shownSamples)], func(c client.FixConflict) []any {
 		return []any{"  " + text.Short(c.Key, 60), view.FixConflict(c, p.Plan, a.showTime)}
 	})
-	printRows(a, "CHECK these writers, which have put the additive amounts since. The fix is right only if each added to what it read.\n"+
+	printRows(a.app, "CHECK these writers, which have put the additive amounts since. The fix is right only if each added to what it read.\n"+
 		"If one set an amount outright, as a job that recomputes balances does, the bad change is gone and would be subtracted again.",
 		p.Account.LaterWriters, func(w client.LaterWriter) []any {
 			return []any{"  " + view.Writer(w.Tag, w.User), text.Count(w.Writes, "write")}
@@ -175,7 +175,7 @@ func showFixChange(c client.FixChange) string {
 	return before + " -> " + after
 }
 
-func (a *app) printFixAdvice(ctx context.Context, p *client.FixPreview) {
+func (a repairCommands) printFixAdvice(ctx context.Context, p *client.FixPreview) {
 	if p.Account.Kept > 0 {
 		a.printf("To list what stays, run this again with --dry-run --conflicts.")
 	}
@@ -193,7 +193,7 @@ func (a *app) printFixAdvice(ctx context.Context, p *client.FixPreview) {
 }
 
 // offerFixes prints the commands that preview some fixes.
-func (a *app) offerFixes(all []view.FixAlternative) {
+func (a repairCommands) offerFixes(all []view.FixAlternative) {
 	for _, alt := range all {
 		if a.printf("%s:\n  %s", alt.Why, a.command(append(a.fixArgs(alt.Plan), "--dry-run")...)); alt.Plan.Set != nil {
 			a.printf("%s See `ebb help fix`.", view.Spread)
@@ -202,7 +202,7 @@ func (a *app) offerFixes(all []view.FixAlternative) {
 }
 
 // followFix shows a job's progress until it commits.
-func (a *app) followFix(ctx context.Context, job client.Rewind) (client.Rewind, error) {
+func (a repairCommands) followFix(ctx context.Context, job client.Rewind) (client.Rewind, error) {
 	var latest atomic.Pointer[client.Rewind]
 	latest.Store(&job)
 	progress := a.startProgress(func(elapsed time.Duration) string {
@@ -222,7 +222,7 @@ func (a *app) followFix(ctx context.Context, job client.Rewind) (client.Rewind, 
 	return last, err
 }
 
-func (a *app) reportFix(job client.Rewind, previewed []client.Warning) error {
+func (a repairCommands) reportFix(job client.Rewind, previewed []client.Warning) error {
 	for _, w := range job.Warnings {
 		a.notef("WARNING: %s", w.Message)
 	}
@@ -238,7 +238,7 @@ func (a *app) reportFix(job client.Rewind, previewed []client.Warning) error {
 	return nil
 }
 
-func (a *app) printFixOutcome(job client.Rewind) {
+func (a repairCommands) printFixOutcome(job client.Rewind) {
 	if job.Partial || !job.Committed() {
 		return
 	}
@@ -256,7 +256,7 @@ func (a *app) printFixOutcome(job client.Rewind) {
 }
 
 // showFix is ebb rewinds ID, for a fix.
-func (a *app) showFix(ctx context.Context, job client.Rewind, f changeFlags, wait bool) (err error) {
+func (a repairCommands) showFix(ctx context.Context, job client.Rewind, f changeFlags, wait bool) (err error) {
 	if wait {
 		if job, err = a.followFix(ctx, job); err != nil {
 			return err
@@ -289,7 +289,7 @@ func (a *app) showFix(ctx context.Context, job client.Rewind, f changeFlags, wai
 	return nil
 }
 
-func (a *app) listFixChanges(changes *client.Listing[client.FixChange], plan client.FixPlan) error {
+func (a repairCommands) listFixChanges(changes *client.Listing[client.FixChange], plan client.FixPlan) error {
 	appendLine := func(dst []byte, c client.FixChange) []byte {
 		start, kind := len(dst), client.Change{Before: c.Before, After: c.After, Conflict: c.Conflict != nil}.Kind()
 		dst = append(append(appendKey(dst, c.Key), '\t'), kind.String()...)
@@ -304,7 +304,7 @@ func (a *app) listFixChanges(changes *client.Listing[client.FixChange], plan cli
 	if a.json {
 		appendLine = result.AppendFixChange
 	}
-	n, err := list(a, changes.All(), func(c client.FixChange) int { return len(c.Key) + versionSize(c.Before) + versionSize(c.After) }, appendLine)
+	n, err := list(a.app, changes.All(), func(c client.FixChange) int { return len(c.Key) + versionSize(c.Before) + versionSize(c.After) }, appendLine)
 	if err == nil {
 		a.notef("%s", text.Count(n, "key"))
 	}

@@ -69,7 +69,7 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 			if backup != "" && ifNeeded {
 				return usagef("--if-needed does not go with --restore, since it would succeed with nothing restored")
 			} else if backup != "" {
-				return a.restore(ctx, backup, at, opts)
+				return a.admin().restore(ctx, backup, at, opts)
 			} else if at.given() {
 				return usagef("--at goes with --restore")
 			}
@@ -77,7 +77,7 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 			err = a.client.Init(ctx, opts)
 			progress.stop()
 			if ifNeeded && errors.Is(err, client.ErrConflict) {
-				return a.confirmInitialized(ctx, err)
+				return a.admin().confirmInitialized(ctx, err)
 			}
 			if err != nil {
 				return err
@@ -88,7 +88,7 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 				return err
 			}
 			if len(nodes) == 1 {
-				defer a.explainOneNode(f.singleNode)
+				defer a.admin().explainOneNode(f.singleNode)
 			}
 			if a.json {
 				return a.printJSON(object{"nodes": len(nodes)})
@@ -112,7 +112,7 @@ number of nodes. That goes on if the command is interrupted, and the same comman
 }
 
 // confirmInitialized follows a refused Init. Runs that have clashed and left no cluster are refused alike, so the cluster must answer.
-func (a *app) confirmInitialized(ctx context.Context, refusal error) error {
+func (a adminCommands) confirmInitialized(ctx context.Context, refusal error) error {
 	nodes, err := a.client.Nodes(ctx)
 	if err == nil {
 		err = a.awaitFirstRecords(ctx)
@@ -130,7 +130,7 @@ func (a *app) confirmInitialized(ctx context.Context, refusal error) error {
 }
 
 // awaitFirstRecords waits for the last step of a start or a restore, which another run may be about to take. Its founders answer before that.
-func (a *app) awaitFirstRecords(ctx context.Context) error {
+func (a adminCommands) awaitFirstRecords(ctx context.Context) error {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		if policy, err := a.client.Policy(ctx); err != nil || policy.Horizon != 0 {
 			return err
@@ -140,7 +140,7 @@ func (a *app) awaitFirstRecords(ctx context.Context) error {
 	}
 }
 
-func (a *app) explainOneNode(marked bool) {
+func (a adminCommands) explainOneNode(marked bool) {
 	if marked {
 		a.notef("It is a single node for good: it restarts by itself, and no other node can join it.")
 		return

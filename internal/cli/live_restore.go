@@ -46,11 +46,11 @@ It leaves counters as a rewind does. If any is lower than the backup's, it is re
 			if err := how.check(a); err != nil {
 				return err
 			}
-			plan, err := a.restorePlan(ctx, args[0], &f)
+			plan, err := a.repairs().restorePlan(ctx, args[0], &f)
 			if err != nil {
 				return err
 			}
-			return a.fix(ctx, plan, how, false)
+			return a.repairs().fix(ctx, plan, how, false)
 		}),
 	}
 	flags := cmd.Flags()
@@ -67,7 +67,7 @@ It leaves counters as a rewind does. If any is lower than the backup's, it is re
 	return cmd
 }
 
-func (a *app) restorePlan(ctx context.Context, url string, f *liveRestoreFlags) (plan client.FixPlan, err error) {
+func (a repairCommands) restorePlan(ctx context.Context, url string, f *liveRestoreFlags) (plan client.FixPlan, err error) {
 	plan, from := f.plan, &f.from
 	switch plan.Restore, from.URL = from, url; {
 	case f.at.typed == "latest", when.IsNow(f.at.typed):
@@ -93,7 +93,7 @@ func (a *app) restorePlan(ctx context.Context, url string, f *liveRestoreFlags) 
 }
 
 // nothingToRestore is nothingMatches for a restore.
-func (a *app) nothingToRestore(p *client.FixPreview) error {
+func (a repairCommands) nothingToRestore(p *client.FixPreview) error {
 	if warningOf(p, client.RaisesCounters) != "" {
 		return nil
 	} else if erased := warningOf(p, client.ErasedKeys); erased != "" {

@@ -34,7 +34,7 @@ This stops nothing: run ebb status --check, with the same --zone, and then stop 
 			if end {
 				length = 0
 			}
-			ids, err := a.nodeOrZone(ctx, args, zone)
+			ids, err := a.admin().nodeOrZone(ctx, args, zone)
 			if err == nil {
 				err = a.client.Maintain(ctx, ids, time.Duration(length))
 			}
@@ -71,7 +71,7 @@ The nodes remain members, and are filled again if they return. A node that is up
 		Example: "  ebb nodes rebuild --zone a",
 		Args:    arguments(0, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
-			ids, err := a.nodeOrZone(ctx, args, zone)
+			ids, err := a.admin().nodeOrZone(ctx, args, zone)
 			if err == nil {
 				err = a.client.Rebuild(ctx, ids)
 			}
@@ -90,7 +90,7 @@ The nodes remain members, and are filled again if they return. A node that is up
 }
 
 // nodeOrZone returns the node that args names, or the members of a zone.
-func (a *app) nodeOrZone(ctx context.Context, args []string, zone string) (ids []uint32, err error) {
+func (a adminCommands) nodeOrZone(ctx context.Context, args []string, zone string) (ids []uint32, err error) {
 	if (zone != "") == (len(args) == 1) {
 		return nil, usagef("name one node, or give --zone")
 	} else if zone == "" {

@@ -40,7 +40,7 @@ func nodesCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return a.printNodes(status.Nodes)
+		return a.admin().printNodes(status.Nodes)
 	})
 	cmd := &cobra.Command{
 		Use:   "nodes",
@@ -68,14 +68,14 @@ func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
 		Example: "  ebb nodes " + action.verb + " 3",
 		Args:    arguments(1, 1),
 		RunE: a.connected(func(ctx context.Context, args []string) error {
-			node, err := a.findNode(ctx, args[0])
+			node, err := a.admin().findNode(ctx, args[0])
 			if err == nil && action.state == client.Lost {
-				err = a.declareLost(ctx, node, yes, abandon)
+				err = a.admin().declareLost(ctx, node, yes, abandon)
 			} else if err == nil {
 				err = a.client.SetNodeState(ctx, node.ID, action.state)
 			}
 			if node.State = action.state; err == nil && wait {
-				node, err = a.awaitNode(ctx, node, action.finished)
+				node, err = a.admin().awaitNode(ctx, node, action.finished)
 			}
 			if err != nil {
 				return err
@@ -99,7 +99,7 @@ func nodeActionCommand(a *app, action nodeAction) *cobra.Command {
 }
 
 // findNode refuses an address that two nodes have had, as after a disk is replaced.
-func (a *app) findNode(ctx context.Context, name string) (client.Node, error) {
+func (a adminCommands) findNode(ctx context.Context, name string) (client.Node, error) {
 	nodes, err := a.client.Nodes(ctx)
 	if err != nil {
 		return client.Node{}, err
@@ -129,7 +129,7 @@ func (a *app) findNode(ctx context.Context, name string) (client.Node, error) {
 	}
 }
 
-func (a *app) awaitNode(ctx context.Context, node client.Node, finished func(client.NodeStatus) bool) (client.Node, error) {
+func (a adminCommands) awaitNode(ctx context.Context, node client.Node, finished func(client.NodeStatus) bool) (client.Node, error) {
 	var replicas, leaders atomic.Int64
 	progress := a.startProgress(func(time.Duration) string {
 		return fmt.Sprintf("Node %d has %s and leads %s", node.ID, text.Count(replicas.Load(), "replica"), text.Number(leaders.Load()))
@@ -173,9 +173,9 @@ func nodeJSON(n client.NodeStatus) object {
 	}
 }
 
-func (a *app) printNodes(nodes []client.NodeStatus) error {
+func (a adminCommands) printNodes(nodes []client.NodeStatus) error {
 	header := []any{"NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DISK", "FREE", "OPS/S", "VERSION"}
-	return printAll(a, nodes, nodeJSON, header, func(n client.NodeStatus) []any {
+	return printAll(a.app, nodes, nodeJSON, header, func(n client.NodeStatus) []any {
 		state := n.State.String()
 		if n.Maintenance > 0 {
 			state += ", in maintenance"

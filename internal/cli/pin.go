@@ -105,7 +105,7 @@ func (a *app) listPins(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a.noteIfStale(policy)
+	a.admin().noteIfStale(policy)
 	if len(policy.Pins) == 0 {
 		a.notef("There are no pins.")
 		return nil

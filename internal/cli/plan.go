@@ -62,7 +62,7 @@ func (f *planFlags) check(a *app) error {
 	}
 }
 
-func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) error {
+func (a repairCommands) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) error {
 	if err := f.fit(plan); err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (a *app) rewind(ctx context.Context, plan client.RewindPlan, f planFlags) e
 const slipsTime = 2 * time.Second
 
 // noteSlips waits until the rewind has committed, so that it does not delay the repair.
-func (a *app) noteSlips(ctx context.Context, plan client.RewindPlan, job client.Rewind) []client.Warning {
+func (a repairCommands) noteSlips(ctx context.Context, plan client.RewindPlan, job client.Rewind) []client.Warning {
 	if plan.Undo != 0 || plan.Filter.Empty() && len(plan.Spans)+len(plan.Leave) == 1 { // all of it has matched
 		return nil
 	}
@@ -133,7 +133,7 @@ func (a *app) noteSlips(ctx context.Context, plan client.RewindPlan, job client.
 	return warnings
 }
 
-func (a *app) explainNoMatch(err error, plan client.RewindPlan) error {
+func (a repairCommands) explainNoMatch(err error, plan client.RewindPlan) error {
 	if plan.Undo != 0 || !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
@@ -150,7 +150,7 @@ func (a *app) explainNoMatch(err error, plan client.RewindPlan) error {
 }
 
 // reportRefusal is for a rewind that its preview, if it had one, did not find fault with.
-func (a *app) reportRefusal(job client.Rewind, plan client.RewindPlan, err error) error {
+func (a repairCommands) reportRefusal(job client.Rewind, plan client.RewindPlan, err error) error {
 	if a.json {
 		_ = a.printJSON(result.RewindOf(job))
 	}
@@ -158,7 +158,7 @@ func (a *app) reportRefusal(job client.Rewind, plan client.RewindPlan, err error
 }
 
 // follow shows a job's progress until it commits.
-func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, error) {
+func (a repairCommands) follow(ctx context.Context, job client.Rewind) (client.Rewind, error) {
 	var latest atomic.Pointer[client.Rewind]
 	latest.Store(&job)
 	progress := a.startProgress(func(elapsed time.Duration) string {
@@ -178,7 +178,7 @@ func (a *app) follow(ctx context.Context, job client.Rewind) (client.Rewind, err
 }
 
 // reportRewind says that a job has committed. Writes go on during a preview, so it counts again.
-func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.RewindPlan, report *result.RewindReport, count bool) error {
+func (a repairCommands) reportRewind(ctx context.Context, job client.Rewind, plan client.RewindPlan, report *result.RewindReport, count bool) error {
 	id := strconv.FormatUint(job.ID, 10)
 	undo := a.command(a.planArgs(client.RewindPlan{Undo: job.ID, AcceptOldHistory: plan.AcceptOldHistory})...)
 	switch {
@@ -191,7 +191,7 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.R
 		a.printAccount(ctx, job, plan)
 	} else if (view.Outcome{Account: job.Account}).Listed() > 0 {
 		out := a.aside()
-		out.printAccount(ctx, job, plan)
+		out.repairs().printAccount(ctx, job, plan)
 		_ = out.stdout.Flush()
 	}
 	for _, w := range job.Warnings {
@@ -211,7 +211,7 @@ func (a *app) reportRewind(ctx context.Context, job client.Rewind, plan client.R
 	return nil
 }
 
-func (a *app) printOutcome(job client.Rewind, summary client.Summary) {
+func (a repairCommands) printOutcome(job client.Rewind, summary client.Summary) {
 	id, total := strconv.FormatUint(job.ID, 10), summary.Total
 	a.printf("It changed %s and discarded %s.", view.Effect(total), text.Count(total.Discarded, "write"))
 	if job.Undoes == 0 && job.Filter.Empty() && len(summary.Tags) > 1 {

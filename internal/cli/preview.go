@@ -51,7 +51,7 @@ func (f *changeFlags) fit(plan client.RewindPlan) error {
 }
 
 // listRewound lists what the flags ask for, other than conflicts.
-func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error],
+func (a repairCommands) listRewound(f changeFlags, changes func(client.ChangeOptions) *client.Listing[client.Change], transactions iter.Seq2[client.Transaction, error],
 	doubts func() (client.Doubts, error),
 ) error {
 	if f.transactions || f.takenBack {
@@ -75,7 +75,7 @@ func (a *app) listRewound(f changeFlags, changes func(client.ChangeOptions) *cli
 	return cmp.Or(err, unsearched)
 }
 
-func (a *app) listDoubts(find func() (client.Doubts, error)) error {
+func (a repairCommands) listDoubts(find func() (client.Doubts, error)) error {
 	progress := a.busy("Checking the conditions of good transactions")
 	doubts, err := find()
 	if progress.stop(); err == nil {
@@ -88,7 +88,7 @@ func (a *app) listDoubts(find func() (client.Doubts, error)) error {
 	return err
 }
 
-func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err error) {
+func (a repairCommands) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err error) {
 	switch {
 	case f.conflicts:
 		err = a.listConflicts(view.PlanConflicts(ctx, a.client, p.Plan, p.At, p.Changes(ctx, client.ChangeOptions{ConflictsOnly: true}).All()))
@@ -108,10 +108,10 @@ func (a *app) dryRun(ctx context.Context, p *client.Preview, f changeFlags) (err
 }
 
 // approve shows a preview where the person will see it, and asks unless told not to.
-func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, error) {
+func (a repairCommands) approve(ctx context.Context, p *client.Preview, yes bool) (bool, error) {
 	out := a
 	if a.json || !yes && !isTerminal(a.rawStdout) {
-		out = a.aside()
+		out = a.aside().repairs()
 	}
 	defer func() { _ = out.stdout.Flush() }()
 	if a.json && yes {
@@ -139,7 +139,7 @@ func (a *app) approve(ctx context.Context, p *client.Preview, yes bool) (bool, e
 	return err == nil, err
 }
 
-func (a *app) printPreview(ctx context.Context, p *client.Preview) {
+func (a repairCommands) printPreview(ctx context.Context, p *client.Preview) {
 	if p.Plan.Undo != 0 && pb.FixOfTag(p.OnlyTag) == p.Plan.Undo {
 		a.printf("Undo fix %d, by taking back its transactions", p.Plan.Undo)
 	} else if p.Plan.Undo != 0 {
@@ -185,7 +185,7 @@ func (a *app) printPreview(ctx context.Context, p *client.Preview) {
 }
 
 // printAdvice prints the commands that answer what a preview has found.
-func (a *app) printAdvice(ctx context.Context, p *client.Preview) {
+func (a repairCommands) printAdvice(ctx context.Context, p *client.Preview) {
 	outcome := view.Outcome{Plan: p.Plan, Account: p.Account}
 	if filter, ok := view.WorthFreezing(p); ok && len(p.Plan.Spans) <= spelledSpans {
 		// A name stands for one choice of keys and writers, so it is made from them.
@@ -207,7 +207,7 @@ func (a *app) printAdvice(ctx context.Context, p *client.Preview) {
 }
 
 // printNotLookedFor points to the list of good writes that relied on the damage. Only a rewind with a filter has one.
-func (a *app) printNotLookedFor(p *client.Preview, outcome view.Outcome) {
+func (a repairCommands) printNotLookedFor(p *client.Preview, outcome view.Outcome) {
 	plan, unseen := p.Plan, outcome.NotLookedFor()
 	if plan.Undo == 0 && plan.Filter.Empty() {
 		plan.Filter.Until, plan.Dependents, unseen = p.At, client.CutTransactions, ""
@@ -220,7 +220,7 @@ func (a *app) printNotLookedFor(p *client.Preview, outcome view.Outcome) {
 	}
 }
 
-func (a *app) printWarnings(warnings []client.Warning) {
+func (a repairCommands) printWarnings(warnings []client.Warning) {
 	for _, w := range warnings {
 		a.printf("WARNING: %s", w.Message)
 	}

@@ -30,7 +30,7 @@ func rangesCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			ranges, err := a.rangesIn(ctx, spans)
+			ranges, err := a.admin().rangesIn(ctx, spans)
 			if err != nil {
 				return err
 			}
@@ -42,7 +42,7 @@ func rangesCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func (a *app) rangesIn(ctx context.Context, spans []client.Span) ([]client.Range, error) {
+func (a adminCommands) rangesIn(ctx context.Context, spans []client.Span) ([]client.Range, error) {
 	var set []*pb.Span
 	for _, s := range spans {
 		set = append(set, &pb.Span{Start: s.Start, End: s.End})

@@ -38,13 +38,13 @@ again with their data. If the command is interrupted, run it again.`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error {
 			for _, name := range lost {
-				node, err := a.findNode(ctx, strings.TrimSpace(name))
+				node, err := a.admin().findNode(ctx, strings.TrimSpace(name))
 				if err != nil {
 					return err
 				}
 				opts.Lost = append(opts.Lost, node.ID)
 			}
-			return a.recoverRanges(ctx, opts, yes, dryRun)
+			return a.admin().recoverRanges(ctx, opts, yes, dryRun)
 		}),
 	}
 	cmd.Flags().StringSliceVar(&lost, "lost", nil, "give up these `nodes`, by id or address, whose disks are gone for good")
@@ -55,7 +55,7 @@ again with their data. If the command is interrupted, run it again.`,
 	return cmd
 }
 
-func (a *app) recoverRanges(ctx context.Context, opts client.RecoverOptions, yes, dryRun bool) error {
+func (a adminCommands) recoverRanges(ctx context.Context, opts client.RecoverOptions, yes, dryRun bool) error {
 	progress := a.busy("Asking every node for its replicas")
 	r, err := a.client.PreviewRecovery(ctx, opts)
 	if progress.stop(); err != nil {
@@ -65,7 +65,7 @@ func (a *app) recoverRanges(ctx context.Context, opts client.RecoverOptions, yes
 	}
 	if !yes {
 		aside := a.aside()
-		if err := errors.Join(aside.printRecovery(r), aside.stdout.Flush()); err != nil {
+		if err := errors.Join(aside.admin().printRecovery(r), aside.stdout.Flush()); err != nil {
 			return err
 		}
 	}
@@ -116,15 +116,15 @@ func recoveriesCommand(a *app) *cobra.Command {
 			if i < 0 {
 				return exitf(exitNotFound, "there is no recovery %q; `ebb ranges recoveries` lists them", args[0])
 			}
-			if err := a.printRecovery(all[i]); err != nil || !all[i].Finished {
+			if err := a.admin().printRecovery(all[i]); err != nil || !all[i].Finished {
 				return err
 			}
-			return a.printCuts(ctx, all[i])
+			return a.admin().printCuts(ctx, all[i])
 		}),
 	}
 }
 
-func (a *app) printRecovery(r client.Recovery) error {
+func (a adminCommands) printRecovery(r client.Recovery) error {
 	switch {
 	case !r.Needed():
 		a.notef("Every range has a majority, so there is nothing to recover, and nothing was changed.")
@@ -155,7 +155,7 @@ func (a *app) printRecovery(r client.Recovery) error {
 	if t.flush(); r.Stranded > 0 && !r.Finished {
 		a.printf("It would free the locks of %s in other ranges.", text.Count(r.Stranded, "transaction"))
 	}
-	printUnconfirmed(a, r)
+	printUnconfirmed(a.app, r)
 	if r.Meta != nil {
 		a.printf("The meta range lacks any later change that only the lost nodes had heard of. " +
 			"Afterwards, check `ebb users`, `ebb settings`, `ebb pin`, `ebb freeze`, `ebb feeds` and `ebb erasures`.")
@@ -210,7 +210,7 @@ func recoveryJSON(r client.Recovery) object {
 }
 
 // printCuts lists the transactions that a recovery has cut, as far back as the history reaches.
-func (a *app) printCuts(ctx context.Context, r client.Recovery) error {
+func (a adminCommands) printCuts(ctx context.Context, r client.Recovery) error {
 	progress, set := a.following("Looking for cut transactions")
 	defer progress.stop()
 	found, cut, opts := 0, false, client.CutOptions{Unconfirmed: true, Progress: func(at client.Timestamp) { set("Looking for cut transactions, at " + a.showSecond(at)) }}
@@ -241,7 +241,7 @@ func (a *app) printCuts(ctx context.Context, r client.Recovery) error {
 	return err
 }
 
-func (a *app) printCut(t client.CutTransaction) error {
+func (a adminCommands) printCut(t client.CutTransaction) error {
 	kept, aborted, spans := []string{}, []string{}, []any{}
 	for _, key := range t.Keys {
 		kept = append(kept, text.Value(key))

@@ -54,7 +54,7 @@ func TestTransactionIsListedAsUnconfirmedOrCutOrBoth(t *testing.T) {
 	} {
 		txn := client.CutTransaction{ID: id, Tag: "v2", Keys: [][]byte{[]byte("a"), []byte("b")}, Kept: 2, Total: c.total, Unconfirmed: c.unconfirmed}
 		list := func(json bool) string {
-			return strings.ReplaceAll(printedAs(t, json, func(a *app) error { return a.printCut(txn) }), txn.ID.String(), "ID")
+			return strings.ReplaceAll(printedAs(t, json, func(a *app) error { return a.admin().printCut(txn) }), txn.ID.String(), "ID")
 		}
 		if got := list(false); got != c.text {
 			t.Errorf("it prints %q, not %q", got, c.text)

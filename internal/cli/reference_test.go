@@ -39,7 +39,7 @@ func TestReferenceIsCurrent(t *testing.T) {
 func reference(root *cobra.Command) string {
 	var index, sections strings.Builder
 	fmt.Fprintf(&index, "<!-- Generated from the commands' help. To change it, edit that and run: %s -->\n\n", regenerate)
-	index.WriteString("# Command reference\n\nThis page has what `ebb help COMMAND` prints. " +
+	index.WriteString("# Command reference\n\nThis page has each command's help, with all its flags. " +
 		"[Commands](commands.md) explains spans, times, output, exit codes and limits.\n")
 	for _, group := range root.Groups() {
 		fmt.Fprintf(&index, "\n| %s | |\n|---|---|\n", strings.TrimSuffix(group.Title, ":"))

@@ -11,7 +11,7 @@ import (
 )
 
 // restore is ebb init --restore.
-func (a *app) restore(ctx context.Context, url string, at timeFlag, init client.InitOptions) (err error) {
+func (a adminCommands) restore(ctx context.Context, url string, at timeFlag, init client.InitOptions) (err error) {
 	opts := client.RestoreOptions{InitOptions: init, AtIsDate: when.IsDated(at.typed) || when.IsAge(at.typed)}
 	if at.given() && !when.IsNow(at.typed) {
 		// There is no cluster yet to ask the time of.
@@ -51,7 +51,7 @@ func (a *app) restore(ctx context.Context, url string, at timeFlag, init client.
 	return nil
 }
 
-func (a *app) noteSuspendedUsers(ctx context.Context) {
+func (a adminCommands) noteSuspendedUsers(ctx context.Context) {
 	status, _ := a.client.Status(ctx) // the restore has succeeded, and ebb status goes on saying this
 	for _, p := range status.Problems {
 		if p.Kind == "users_suspended" {

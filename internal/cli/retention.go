@@ -60,7 +60,7 @@ for good, so it asks first, or needs --yes. A longer one fills as time passes.`,
 					return usagef("retention: %w", err)
 				}
 			}
-			return a.configure(ctx, f.settings(), leavingFlags{}, yes, false)
+			return a.admin().configure(ctx, f.settings(), leavingFlags{}, yes, false)
 		}),
 	}
 	addShorten(cmd, &yes)
@@ -82,7 +82,9 @@ func settingsCommand(a *app) *cobra.Command {
   ebb settings --repair-after 30m
   ebb settings --counters counter/ --always-leave outbox/`,
 		Args: arguments(0, 0),
-		RunE: a.connected(func(ctx context.Context, _ []string) error { return a.configure(ctx, f.settings(), leave, yes, true) }),
+		RunE: a.connected(func(ctx context.Context, _ []string) error {
+			return a.admin().configure(ctx, f.settings(), leave, yes, true)
+		}),
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask before a change that cannot be undone")
 	f.add(cmd)
@@ -92,7 +94,7 @@ func settingsCommand(a *app) *cobra.Command {
 }
 
 // changeSettings applies changes, and gives up no history that the person has not agreed to, even if another changes the retention meanwhile.
-func (a *app) changeSettings(ctx context.Context, changes client.Settings, present time.Duration, yes bool) (client.Policy, error) {
+func (a adminCommands) changeSettings(ctx context.Context, changes client.Settings, present time.Duration, yes bool) (client.Policy, error) {
 	agreed := max(changes.Retention, present)
 	switch {
 	case yes || changes.Retention == 0:
@@ -117,14 +119,14 @@ func (a *app) changeSettings(ctx context.Context, changes client.Settings, prese
 	return policy, err
 }
 
-func (a *app) confirmSingleNode(ctx context.Context) error {
+func (a adminCommands) confirmSingleNode(ctx context.Context) error {
 	if !isTerminal(a.stdin) {
 		return usagef("no node could ever join the cluster after this, and there is no terminal to ask on: add --yes to go ahead")
 	}
 	return a.confirm(ctx, "This cannot be undone: no node can then ever join the cluster. Mark it as a single node?")
 }
 
-func (a *app) configure(ctx context.Context, changes client.Settings, leave leavingFlags, yes, showAll bool) error {
+func (a adminCommands) configure(ctx context.Context, changes client.Settings, leave leavingFlags, yes, showAll bool) error {
 	policy, err := a.client.Policy(ctx)
 	if err == nil && changes != (client.Settings{}) {
 		policy, err = a.changeSettings(ctx, changes, policy.Retention, yes)
@@ -173,7 +175,7 @@ func (a *app) configure(ctx context.Context, changes client.Settings, leave leav
 	return nil
 }
 
-func (a *app) noteIfStale(p client.Policy) {
+func (a adminCommands) noteIfStale(p client.Policy) {
 	if p.Stale {
 		a.notef("The node that answered cannot reach the meta range, so this is what it last heard, and may be out of date.")
 	}

@@ -64,17 +64,17 @@ would be. --apply ID commits that plan, and reports the transactions that have c
 		if given := cmd.Flags().Changed; given("apply") || given("max-changed") {
 			return a.apply(ctx, saved, how, ofPlan, given)
 		}
-		plan, err := a.plan(&what, cmd.Flags().Changed)
+		plan, err := a.repairs().plan(&what, cmd.Flags().Changed)
 		if err == nil {
 			err = how.check(a)
 		}
 		if err == nil {
-			err = a.chooseWrites(ctx, &plan, &what, how)
+			err = a.repairs().chooseWrites(ctx, &plan, &what, how)
 		}
 		if err != nil {
 			return err
 		}
-		return a.rewind(ctx, plan, how)
+		return a.repairs().rewind(ctx, plan, how)
 	})
 	what.addChoice(cmd, "the time `T` to go back to; writes at exactly T are kept (default with tags: before their first write)")
 	addNoCounters(cmd, &what.noCounters)
@@ -103,7 +103,7 @@ func (f *rewindFlags) addChoice(cmd *cobra.Command, toUsage string) {
 }
 
 // keysOf returns a plan that has only the keys to change and to leave.
-func (a *app) keysOf(f *rewindFlags) (plan client.RewindPlan, err error) {
+func (a repairCommands) keysOf(f *rewindFlags) (plan client.RewindPlan, err error) {
 	if plan.Spans, err = a.spans(&f.spans); err != nil {
 		return plan, err
 	}
@@ -117,7 +117,7 @@ func (a *app) keysOf(f *rewindFlags) (plan client.RewindPlan, err error) {
 }
 
 // chooseWrites gives a plan its times and its filter.
-func (a *app) chooseWrites(ctx context.Context, plan *client.RewindPlan, f *rewindFlags, how planFlags) (err error) {
+func (a repairCommands) chooseWrites(ctx context.Context, plan *client.RewindPlan, f *rewindFlags, how planFlags) (err error) {
 	if plan.To, err = a.fixedInstant(ctx, f.to); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (a *app) chooseWrites(ctx context.Context, plan *client.RewindPlan, f *rewi
 }
 
 // plan returns as much of a plan as needs no cluster: all but its times and its filter.
-func (a *app) plan(f *rewindFlags, given func(flag string) bool) (plan client.RewindPlan, err error) {
+func (a repairCommands) plan(f *rewindFlags, given func(flag string) bool) (plan client.RewindPlan, err error) {
 	if plan, err = a.keysOf(f); err != nil {
 		return plan, err
 	}

@@ -38,13 +38,13 @@ conflicts and transactions can be listed while the time it went back to is still
 				if f.wanted() || wait {
 					return usagef("say which rewind, as in ebb rewinds 12 --changes")
 				}
-				return a.listRewinds(ctx, int(limit))
+				return a.repairs().listRewinds(ctx, int(limit))
 			}
 			id, err := parseRewindID(args[0])
 			if err != nil {
 				return err
 			}
-			return a.showRewind(ctx, id, f, wait)
+			return a.repairs().showRewind(ctx, id, f, wait)
 		}),
 	}
 	f.add(cmd, "")
@@ -92,7 +92,7 @@ func parseRewindID(arg string) (uint64, error) {
 	return id, nil
 }
 
-func (a *app) listRewinds(ctx context.Context, limit int) error {
+func (a repairCommands) listRewinds(ctx context.Context, limit int) error {
 	t := a.table()
 	defer t.flush()
 	n := 0
@@ -115,7 +115,7 @@ func (a *app) listRewinds(ctx context.Context, limit int) error {
 	return nil
 }
 
-func (a *app) showPlan(r client.Rewind) string {
+func (a repairCommands) showPlan(r client.Rewind) string {
 	if r.Undoes != 0 {
 		return fmt.Sprintf("undo of %d", r.Undoes)
 	}
@@ -136,7 +136,7 @@ func (a *app) showPlan(r client.Rewind) string {
 	return s
 }
 
-func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait bool) error {
+func (a repairCommands) showRewind(ctx context.Context, id uint64, f changeFlags, wait bool) error {
 	job, err := a.client.GetRewind(ctx, id)
 	if job.Fix != nil {
 		return a.showFix(ctx, job, f, wait)
@@ -181,7 +181,7 @@ func (a *app) showRewind(ctx context.Context, id uint64, f changeFlags, wait boo
 }
 
 // countRewound reports a committed job's counts if it can. Its record outlives the history that they come from.
-func (a *app) countRewound(ctx context.Context, job client.Rewind, report *result.RewindReport) {
+func (a repairCommands) countRewound(ctx context.Context, job client.Rewind, report *result.RewindReport) {
 	progress := a.busy("Counting what it changed; Ctrl-C skips this")
 	summary, err := a.client.RewindSummary(ctx, job.ID)
 	progress.stop()
@@ -196,7 +196,7 @@ func (a *app) countRewound(ctx context.Context, job client.Rewind, report *resul
 	}
 }
 
-func (a *app) printUndos(ctx context.Context, job client.Rewind) {
+func (a repairCommands) printUndos(ctx context.Context, job client.Rewind) {
 	undos, err := view.Undos(ctx, a.client, job)
 	if err != nil {
 		a.notef("Could not see whether it has been undone: %v", err)
@@ -207,7 +207,7 @@ func (a *app) printUndos(ctx context.Context, job client.Rewind) {
 }
 
 // describeJob adds the rows that the records of rewinds and fixes share.
-func (a *app) describeJob(t table, kind string, r client.Rewind) {
+func (a repairCommands) describeJob(t table, kind string, r client.Rewind) {
 	t.row(kind, r.ID)
 	t.row("State", view.Phase(r))
 	t.row("Requested", a.describe(r.Requested))
@@ -226,13 +226,13 @@ func (a *app) describeJob(t table, kind string, r client.Rewind) {
 	}
 }
 
-func (a *app) describeSetbacks(t table, r client.Rewind) {
+func (a repairCommands) describeSetbacks(t table, r client.Rewind) {
 	for _, s := range r.Setbacks {
 		t.row("Setback", a.showTime(s.At)+", "+view.Setback(s))
 	}
 }
 
-func (a *app) printRewind(r client.Rewind) {
+func (a repairCommands) printRewind(r client.Rewind) {
 	t := a.table()
 	a.describeJob(t, "Rewind", r)
 	t.row("To", a.describe(r.To))

@@ -157,6 +157,7 @@ func (a *app) root() *cobra.Command {
 	}
 	requireShell(root)
 	acceptReasons(root)
+	shortenHelp(root)
 	return root
 }
 

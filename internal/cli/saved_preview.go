@@ -87,7 +87,7 @@ func (a *app) apply(ctx context.Context, f applyFlags, how planFlags, ofPlan []s
 		saved.Plan.Audit.MaxChanged = &f.maxChanged
 	}
 	a.notef("Preview %s%s is as of %s.", saved.ID, view.SavedBy(saved), a.describe(saved.At))
-	return a.rewind(ctx, saved.Plan, how)
+	return a.repairs().rewind(ctx, saved.Plan, how)
 }
 
 // printDrift says how a rewind differs from the saved preview that it carried out.

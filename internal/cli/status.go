@@ -42,7 +42,7 @@ func statusCommand(a *app) *cobra.Command {
 				return err
 			}
 			harmful := slices.DeleteFunc(slices.Clone(status.Problems), client.Problem.Harmless)
-			if err = a.printStatus(status, a.feedsFor(ctx, status), a.backupsFor(ctx, status), view.BrokenChecks(ctx, a.client, status)); err == nil && check && len(harmful) > 0 {
+			if err = a.admin().printStatus(status, a.feedsFor(ctx, status), a.backupsFor(ctx, status), view.BrokenChecks(ctx, a.client, status)); err == nil && check && len(harmful) > 0 {
 				err = errors.New(text.Count(len(harmful), "problem"))
 			}
 			return err
@@ -70,13 +70,13 @@ func statusJSON(s client.Status, feeds []client.NamedFeed, backups []client.Back
 	}, s.Policy.Settings)
 }
 
-func (a *app) printStatus(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob, broken []client.Check) error {
+func (a adminCommands) printStatus(s client.Status, feeds []client.NamedFeed, backups []client.BackupJob, broken []client.Check) error {
 	if a.json {
 		return a.printJSON(statusJSON(s, feeds, backups, broken))
 	}
 	a.setClock(s.Now)
 	if len(broken) > 0 {
-		printBrokenChecks(a, broken)
+		printBrokenChecks(a.app, broken)
 	}
 	if len(s.Problems) > 0 || len(broken) == 0 {
 		a.printProblems(s.Problems)
@@ -134,7 +134,7 @@ func printBrokenChecks(a *app, broken []client.Check) {
 }
 
 // printProblems keeps the order given, which is worst first.
-func (a *app) printProblems(problems []client.Problem) {
+func (a adminCommands) printProblems(problems []client.Problem) {
 	if len(problems) == 0 {
 		a.printf("Healthy.\n")
 		return
@@ -158,7 +158,7 @@ func (a *app) printProblems(problems []client.Problem) {
 	a.printf("")
 }
 
-func (a *app) printZones(nodes []client.NodeStatus) {
+func (a adminCommands) printZones(nodes []client.NodeStatus) {
 	zones := map[string][]client.NodeStatus{}
 	for _, n := range nodes {
 		zones[n.Zone] = append(zones[n.Zone], n)

@@ -21,7 +21,7 @@ func timekeepersCommand(a *app) *cobra.Command {
 		Short:   "List the nodes that put writes in order",
 		Example: "  ebb timekeepers\n  ebb timekeepers replace",
 		Args:    arguments(0, 0),
-		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.printTimekeepers(ctx) }),
+		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.admin().printTimekeepers(ctx) }),
 	}
 	var yes bool
 	replace := &cobra.Command{
@@ -39,14 +39,14 @@ If this is untrue, a write may get an earlier timestamp than one that was acknow
 The nodes that are down may still return with their disks. The command needs the meta range.`,
 		Example: "  ebb timekeepers replace",
 		Args:    arguments(0, 0),
-		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.replaceTimekeepers(ctx, yes) }),
+		RunE:    a.connected(func(ctx context.Context, _ []string) error { return a.admin().replaceTimekeepers(ctx, yes) }),
 	}
 	replace.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	cmd.AddCommand(replace)
 	return cmd
 }
 
-func (a *app) replaceTimekeepers(ctx context.Context, yes bool) error {
+func (a adminCommands) replaceTimekeepers(ctx context.Context, yes bool) error {
 	status, err := a.client.Status(ctx)
 	if err != nil {
 		return err
@@ -75,7 +75,7 @@ func (a *app) replaceTimekeepers(ctx context.Context, yes bool) error {
 	return a.printTimekeepers(ctx)
 }
 
-func (a *app) printTimekeepers(ctx context.Context) error {
+func (a adminCommands) printTimekeepers(ctx context.Context) error {
 	status, err := a.client.Status(ctx)
 	if err != nil {
 		return err

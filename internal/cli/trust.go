@@ -36,9 +36,9 @@ If this is untrue, acknowledged writes may be lost. The nodes that are down may 
 			if all == (len(args) == 1) {
 				return usagef("name one node, or give --all")
 			} else if all {
-				return a.trustAll(ctx, yes)
+				return a.admin().trustAll(ctx, yes)
 			}
-			node, err := a.findNode(ctx, args[0])
+			node, err := a.admin().findNode(ctx, args[0])
 			if err != nil {
 				return err
 			}
@@ -49,12 +49,12 @@ If this is untrue, acknowledged writes may be lost. The nodes that are down may 
 			var w client.Waiting
 			if status.Waiting != nil {
 				w = *status.Waiting
-				if err := a.trust(ctx, w, yes); err != nil {
+				if err := a.admin().trust(ctx, w, yes); err != nil {
 					return err
 				}
 				a.done()
 			}
-			return a.printTrusted(node, w)
+			return a.admin().printTrusted(node, w)
 		}),
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
@@ -79,12 +79,12 @@ func haveStopped(nodes []uint32) string {
 }
 
 // attest gets the operator's word for something.
-func (a *app) attest(ctx context.Context, yes bool, word, question string) error {
+func (a adminCommands) attest(ctx context.Context, yes bool, word, question string) error {
 	return a.takeWord(ctx, yes, "acknowledged writes may be lost unless "+word, question)
 }
 
 // takeWord has the operator confirm the condition that a warning ends with.
-func (a *app) takeWord(ctx context.Context, yes bool, warning, question string) error {
+func (a adminCommands) takeWord(ctx context.Context, yes bool, warning, question string) error {
 	switch {
 	case yes:
 		return nil
@@ -94,14 +94,14 @@ func (a *app) takeWord(ctx context.Context, yes bool, warning, question string) 
 	return a.confirm(ctx, fmt.Sprintf("Take care: %s. %s", warning, question))
 }
 
-func (a *app) trust(ctx context.Context, w client.Waiting, yes bool) error {
+func (a adminCommands) trust(ctx context.Context, w client.Waiting, yes bool) error {
 	if err := a.attest(ctx, yes, attestation(w), fmt.Sprintf("Trust node %d?", w.Node)); err != nil {
 		return err
 	}
 	return a.client.Trust(ctx, w)
 }
 
-func (a *app) printTrusted(node client.Node, w client.Waiting) error {
+func (a adminCommands) printTrusted(node client.Node, w client.Waiting) error {
 	switch {
 	case a.json:
 		return a.printJSON(object{"id": node.ID, "address": node.Address, "replicas": w.Replicas, "stopped": append([]uint32{}, w.Unreachable...)})
@@ -114,7 +114,7 @@ func (a *app) printTrusted(node client.Node, w client.Waiting) error {
 }
 
 // waitingFor returns the running nodes that wait after a restart, and cannot reach one node.
-func (a *app) waitingFor(ctx context.Context, id uint32) (waiting []client.Waiting, err error) {
+func (a adminCommands) waitingFor(ctx context.Context, id uint32) (waiting []client.Waiting, err error) {
 	status, err := a.client.Status(ctx)
 	for _, n := range status.Nodes {
 		if w := n.Waiting; n.Live && w != nil && slices.Contains(w.Unreachable, id) {
@@ -126,7 +126,7 @@ func (a *app) waitingFor(ctx context.Context, id uint32) (waiting []client.Waiti
 
 // declareLost gives a node up, and then asks for the operator's word for each node that waits for it.
 // That is about another node's folder, so --yes does not give it.
-func (a *app) declareLost(ctx context.Context, node client.Node, yes, abandon bool) error {
+func (a adminCommands) declareLost(ctx context.Context, node client.Node, yes, abandon bool) error {
 	waiting, err := a.waitingFor(ctx, node.ID)
 	if err != nil {
 		return err

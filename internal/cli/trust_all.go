@@ -20,7 +20,7 @@ const (
 )
 
 // trustAll trusts every node that waits for nodes that are down, on one confirmation.
-func (a *app) trustAll(ctx context.Context, yes bool) error {
+func (a adminCommands) trustAll(ctx context.Context, yes bool) error {
 	waiting, stopped, err := a.findWaiting(ctx)
 	if err != nil {
 		return err
@@ -70,7 +70,7 @@ func askRunning(ctx context.Context, listed []client.NodeStatus, ask func(contex
 }
 
 // findWaiting returns the running nodes that cannot reach others, and those others.
-func (a *app) findWaiting(ctx context.Context) (waiting []client.NodeStatus, stopped []uint32, err error) {
+func (a adminCommands) findWaiting(ctx context.Context) (waiting []client.NodeStatus, stopped []uint32, err error) {
 	status, err := a.client.Status(ctx)
 	if err != nil {
 		return nil, nil, err

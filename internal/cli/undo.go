@@ -38,7 +38,7 @@ A rewind can be undone for as long as the retention window, or a pin, reaches ba
 			if _, err := a.syncClock(ctx); err != nil {
 				return err
 			}
-			return a.rewind(ctx, client.RewindPlan{Undo: id, Dependents: dependents}, f)
+			return a.repairs().rewind(ctx, client.RewindPlan{Undo: id, Dependents: dependents}, f)
 		}),
 	}
 	addDependents(cmd, &dependents, client.KeepDependents, client.CutTransactions)

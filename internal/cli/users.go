@@ -48,34 +48,34 @@ func usersCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.printUsers(users...)
+			return a.admin().printUsers(users...)
 		}),
 	}
 	cmd.AddCommand(
 		&cobra.Command{
 			Use: "add NAME", Short: "Add a user with no rights, and print its token",
-			Example: "  ebb users add billing > billing.token", Args: arguments(1, 1), RunE: a.named(a.addUser),
+			Example: "  ebb users add billing > billing.token", Args: arguments(1, 1), RunE: a.named(a.admin().addUser),
 		},
 		&cobra.Command{
 			Use: "token NAME", Short: "Replace a user's token, and print the new one",
-			Example: "  ebb users token billing > billing.token", Args: arguments(1, 1), RunE: a.named(a.replaceToken),
+			Example: "  ebb users token billing > billing.token", Args: arguments(1, 1), RunE: a.named(a.admin().replaceToken),
 		},
 		&cobra.Command{
 			Use: "remove NAME", Short: "Remove a user",
-			Example: "  ebb users remove billing", Args: arguments(1, 1), RunE: a.named(a.removeUser),
+			Example: "  ebb users remove billing", Args: arguments(1, 1), RunE: a.named(a.admin().removeUser),
 		},
-		a.rightsCommand("grant", "Give a user rights over prefixes", (*client.Client).Grant),
-		a.rightsCommand("revoke", "Take back rights that were granted over these same prefixes", (*client.Client).Revoke),
+		a.admin().rightsCommand("grant", "Give a user rights over prefixes", (*client.Client).Grant),
+		a.admin().rightsCommand("revoke", "Take back rights that were granted over these same prefixes", (*client.Client).Revoke),
 		&cobra.Command{
 			Use: "limit NAME RATE", Short: "Limit a user's requests a second at each node", Long: limitHelp,
-			Example: "  ebb users limit reports 2000\n  ebb users limit reports none", Args: arguments(2, 2), RunE: a.named(a.limitUser),
+			Example: "  ebb users limit reports 2000\n  ebb users limit reports none", Args: arguments(2, 2), RunE: a.named(a.admin().limitUser),
 		},
 	)
 	return cmd
 }
 
 // findUser only saves printing a token that would be refused. The change itself checks again.
-func (a *app) findUser(ctx context.Context, name string) error {
+func (a adminCommands) findUser(ctx context.Context, name string) error {
 	users, err := a.client.Users(ctx)
 	if err != nil || slices.ContainsFunc(users, func(u client.User) bool { return u.Name == name }) {
 		return err
@@ -83,7 +83,7 @@ func (a *app) findUser(ctx context.Context, name string) error {
 	return exitf(exitNotFound, "there is no user %q; ebb users lists them", name)
 }
 
-func (a *app) addUser(ctx context.Context, args []string) error {
+func (a adminCommands) addUser(ctx context.Context, args []string) error {
 	if err := a.findUser(ctx, args[0]); err == nil {
 		return usagef("the user %q exists; for a new token, type %s", args[0], a.commandOn(args[0], "users", "token"))
 	} else if exitCode(err) != exitNotFound {
@@ -92,7 +92,7 @@ func (a *app) addUser(ctx context.Context, args []string) error {
 	return a.issueToken(args[0], func(token string) error { return a.client.AddUser(ctx, client.User{Name: args[0]}, token) })
 }
 
-func (a *app) replaceToken(ctx context.Context, args []string) error {
+func (a adminCommands) replaceToken(ctx context.Context, args []string) error {
 	if err := a.findUser(ctx, args[0]); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (a *app) replaceToken(ctx context.Context, args []string) error {
 }
 
 // issueToken prints a token before it puts it in force, so that a token in force is never lost.
-func (a *app) issueToken(name string, enforce func(token string) error) error {
+func (a adminCommands) issueToken(name string, enforce func(token string) error) error {
 	token := client.NewToken()
 	if a.json {
 		_ = a.printJSON(map[string]string{"name": name, "token": token}) // the error sticks
@@ -122,7 +122,7 @@ func (a *app) issueToken(name string, enforce func(token string) error) error {
 	return nil
 }
 
-func (a *app) removeUser(ctx context.Context, args []string) error {
+func (a adminCommands) removeUser(ctx context.Context, args []string) error {
 	if err := a.client.DropUser(ctx, args[0]); err != nil {
 		return err
 	}
@@ -134,7 +134,7 @@ func (a *app) removeUser(ctx context.Context, args []string) error {
 	return nil
 }
 
-func (a *app) limitUser(ctx context.Context, args []string) error {
+func (a adminCommands) limitUser(ctx context.Context, args []string) error {
 	rate, err := strconv.ParseUint(args[1], 10, 32)
 	if args[1] != "none" && (err != nil || rate == 0) {
 		return usagef("%q is not a rate; type a whole number of requests a second from 1 to %d, or none", args[1], uint32(math.MaxUint32))
@@ -150,7 +150,7 @@ func (a *app) limitUser(ctx context.Context, args []string) error {
 // rightsChange is a client's Grant or Revoke.
 type rightsChange func(c *client.Client, ctx context.Context, name string, grants ...client.Grant) (client.User, error)
 
-func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Command {
+func (a adminCommands) rightsCommand(verb, short string, change rightsChange) *cobra.Command {
 	var prefixes []string
 	var all bool
 	cmd := &cobra.Command{
@@ -177,7 +177,7 @@ func (a *app) rightsCommand(verb, short string, change rightsChange) *cobra.Comm
 	return cmd
 }
 
-func (a *app) changeRights(ctx context.Context, name, rights string, prefixes [][]byte, change rightsChange) error {
+func (a adminCommands) changeRights(ctx context.Context, name, rights string, prefixes [][]byte, change rightsChange) error {
 	var parsed []client.Right
 	for word := range strings.SplitSeq(rights, ",") {
 		right, err := client.ParseRight(word)
@@ -215,7 +215,7 @@ func rightNames(g client.Grant) []string {
 	return names
 }
 
-func (a *app) printUsers(users ...client.User) error {
+func (a adminCommands) printUsers(users ...client.User) error {
 	if a.json {
 		return a.printUsersJSON(users)
 	}
@@ -235,7 +235,7 @@ func (a *app) printUsers(users ...client.User) error {
 	return nil
 }
 
-func (a *app) printUsersJSON(users []client.User) error {
+func (a adminCommands) printUsersJSON(users []client.User) error {
 	for _, user := range users {
 		grants := []map[string]any{}
 		for _, g := range user.Grants {

@@ -19,8 +19,6 @@ const mostMethods = 150
 
 // largeTypes may not grow. Give new work to a small type with its own state, and lower the number whenever one shrinks.
 var largeTypes = map[string]int{
-	"cli.app":             228,
-	"client.Client":       204,
 	"cluster/node.member": 145,
 	"cluster/repair.Plan": 145,
 	"kv/replica.Replica":  147,
