@@ -94,7 +94,33 @@ func (s backupSearch) history(ctx context.Context, key []byte, opts client.Histo
 	s.notef("\nIf the damage is the %s at %s, by %s (for another version, add --as-of and its timestamp):",
 		map[bool]string{true: "write", false: "deletion"}[suspect.Exists], s.showTime(suspect.At), view.Writer(suspect.Tag, suspect.User))
 	s.notef("%s", s.repairOf(ctx, []client.Span{client.Key(key)}, suspect))
+	if !suspect.Exists && !s.inWindow(ctx, suspect.At-1) {
+		s.noteNeighbours(ctx, suspect)
+	}
 	return nil
+}
+
+// noteNeighbours says if a deletion may be one of several that a script made.
+func (s backupSearch) noteNeighbours(ctx context.Context, deletion client.Version) {
+	searching, progress := s.showingProgress(ctx, "Looking for its writer's other deletions")
+	around := client.ActivityOptions{From: max(deletion.At.Add(-scriptTime), s.From), To: min(deletion.At.Add(scriptTime), s.To), Width: 2 * scriptTime}
+	_, all, _ := s.Activity(searching, []client.Span{client.All()}, around) // it is only advice
+	progress.stop()
+	others := slices.DeleteFunc(scriptOf(all, deletion), func(v client.Version) bool { return v.Transaction == deletion.Transaction })
+	if len(others) > 0 {
+		s.notef("Its writer made %s within a minute. To list and restore them together:\n  %s", text.Count(len(others), "more large deletion"),
+			s.command("activity", "--backup", s.url, "--from", around.From.String(), "--to", around.To.String()))
+	}
+}
+
+// scriptOf returns the deletions of several keys that one's writer made at about the same time.
+func scriptOf(all []client.Deletion, one client.Version) (script []client.Version) {
+	for _, d := range all {
+		if d.Transaction == one.Transaction || d.Keys > 1 && d.Tag == one.Tag && d.User == one.User && d.At.Time().Sub(one.At.Time()).Abs() <= scriptTime {
+			script = append(script, d.Version)
+		}
+	}
+	return script
 }
 
 // repairOf returns the command that takes back some transactions in all their keys, or failing that in some spans, with a sentence before it.
@@ -128,7 +154,37 @@ func (s backupSearch) repairOf(ctx context.Context, spans []client.Span, damage 
 		}
 		return fmt.Sprintf("Name all the damaged keys yourself, since %v.\nTo restore them", cmp.Or(err, errors.New("no backup lists what it wrote"))) + keeps + s.restoreCommand(spans, first.At, last.At)
 	}
-	return "To restore all that it wrote or deleted" + keeps + s.restoreCommand(written, first.At, last.At)
+	return "To restore all that it wrote or deleted" + keeps + s.restoreCommand(written, first.At, last.At) + s.oneByOne(ctx, written, slices.SortedFunc(slices.Values(damage), byTime))
+}
+
+// oneByOne warns if others wrote to some deletions' keys between the first and the last, and gives the restores that keep those writes.
+func (s backupSearch) oneByOne(ctx context.Context, spans []client.Span, damage []client.Version) string {
+	if len(damage) == 1 {
+		return ""
+	}
+	searching, progress := s.showingProgress(ctx, "Counting what others wrote meanwhile")
+	defer progress.stop()
+	meanwhile, deletions, err := s.Activity(searching, spans, client.ActivityOptions{From: damage[0].At - 1, To: damage[len(damage)-1].At, Width: 2 * scriptTime})
+	var others uint64
+	for _, tag := range meanwhile.Tags {
+		others += tag.Total
+	}
+	for _, d := range deletions {
+		if slices.ContainsFunc(damage, func(v client.Version) bool { return v.Transaction == d.Transaction }) {
+			others -= d.Keys
+		}
+	}
+	if err != nil {
+		return fmt.Sprintf("\nThat LOSES whatever else was written to those keys between the deletions, which could not be counted: %v", err)
+	} else if others == 0 {
+		return ""
+	}
+	words := fmt.Sprintf("\nThat LOSES %s to those keys between the deletions. To keep those, freeze the keys, and restore each deletion by itself:", text.Count(others, "other write"))
+	for _, d := range slices.Backward(damage) {
+		written, _ := s.Written(searching, d.Transaction) // without them the command has the word SPANS
+		words += "\n  " + s.restoreCommand(written, d.At, d.At)
+	}
+	return words
 }
 
 func (s backupSearch) inWindow(ctx context.Context, at client.Timestamp) bool {
@@ -204,12 +260,7 @@ func (s backupSearch) printDeletions(ctx context.Context, spans []client.Span, d
 		t.row(text.Number(d.Keys), s.showTime(d.At), d.At, view.Writer(d.Tag, d.User))
 	}
 	t.flush()
-	largest, damage := deletions[0], []client.Version(nil)
-	for _, d := range deletions {
-		if d.Tag == largest.Tag && d.User == largest.User && d.At.Time().Sub(largest.At.Time()).Abs() <= scriptTime {
-			damage = append(damage, d.Version)
-		}
-	}
+	damage := scriptOf(deletions, deletions[0].Version)
 	what := "the largest"
 	if len(damage) > 1 {
 		what += fmt.Sprintf(", with its writer's %s within a minute", text.Count(len(damage)-1, "other"))
