@@ -27,7 +27,7 @@ func TestOneCommandFindsADeletionInTheBackups(t *testing.T) {
 	good := s.run("ebb scan --all").stdout
 	s.run("ebb txn --tag oops del-prefix a/t7/ del-prefix b/t7/ del c/t7; ebb backup run $ROOT/b")
 	s.run("ebb history a/t7/1 --backup $ROOT/b").says("a rewind can take it back", "--only-transaction")
-	s.run("ebb put a/t7/9 later --tag v2; ebb backup start $ROOT/b --every 1s")
+	s.run("ebb backup start $ROOT/b --every 1s; ebb backup run $ROOT/b; ebb put a/t7/9 later --tag v2") // the schedule now holds its history
 	s.forgetAll()
 	s.run("ebb backup run $ROOT/b; ebb backup stop $ROOT/b; ebb put a/t7/9 latest --tag v3")
 
@@ -36,7 +36,7 @@ func TestOneCommandFindsADeletionInTheBackups(t *testing.T) {
 	s.run("ebb history a/t7/1 --backup $ROOT/b --limit 2").says("For older versions").lacks("one  (")
 	s.exits(3, "ebb history typo --backup $ROOT/b").says("in the backups either")
 	s.exits(3, "ebb history a/t7/1 --backup $ROOT/none").says("there is no backup")
-	s.run("ebb activity --backup $ROOT/b --json").has("tags.0.tag", "v1").has("tags.0.total", "5").has("tags.1.total", "4").has("tags.2.total", "2").has("tags.3.tag", "v3").
+	s.run("ebb activity --backup $ROOT/b --json").lacks("WARNING").has("tags.0.tag", "v1").has("tags.0.total", "5").has("tags.1.total", "4").has("tags.2.total", "2").has("tags.3.tag", "v3").
 		has("deletions.0.keys", "4").has("deletions.0.tag", "oops")
 
 	restore := s.run("ebb history b/t7/2 --backup $ROOT/b").says("--prefix a/t7/ --prefix b/t7/ --key c/t7 --at").lacks("WARNING").suggested("ebb restore")

@@ -66,7 +66,7 @@ func (s backupSearch) noteLimits() {
 		s.notef("These backups are another cluster's, so this one's own history is left out.")
 	}
 	for _, gap := range s.Gaps {
-		s.notef("WARNING: neither the cluster nor the backups hold what was written from %s to %s.", s.showSecond(gap.After), s.showSecond(gap.UpTo))
+		s.notef("WARNING: neither the cluster nor the backups hold what was written from %s to %s.", s.showTime(gap.After), s.showTime(gap.UpTo))
 	}
 }
 
@@ -227,7 +227,7 @@ func (s backupSearch) activity(ctx context.Context, spans []client.Span, f *acti
 	deletions = slices.DeleteFunc(deletions, func(d client.Deletion) bool { return d.Keys < 2 && len(deletions) > 1 })
 	earlier := view.Earlier{Unknown: from > s.From}
 	if s.json {
-		return s.printJSON(result.BackupActivity{Activity: result.ActivityOf(chart, earlier), Deletions: result.Each(deletions, result.DeletionOf)})
+		return s.printJSON(result.BackupActivityOf(chart, earlier, deletions, s.Gaps))
 	}
 	newest := printActivity(s.app, spans, chart, earlier, int(f.tags))
 	// A writer that appeared after a deletion, and wrote less, is more likely to have been adding to what was left.

@@ -48,6 +48,13 @@ func ActivityOf(a client.Activity, earlier view.Earlier) Activity {
 type BackupActivity struct {
 	Activity
 	Deletions []Deletion `json:"deletions" doc:"The transactions in the backups that deleted most keys, the largest first."`
+	Gaps      []Gap      `json:"gaps" doc:"The times that neither the backups nor the cluster hold, whose writes are not counted."`
+}
+
+// Gap is the time after one timestamp, up to and including another.
+type Gap struct {
+	After client.Timestamp `json:"after"`
+	UpTo  client.Timestamp `json:"up_to"`
 }
 
 // Deletion is a transaction that deleted keys.
@@ -59,7 +66,10 @@ type Deletion struct {
 	Keys        uint64               `json:"keys"`
 }
 
-// DeletionOf converts one.
-func DeletionOf(d client.Deletion) Deletion {
-	return Deletion{d.At, d.Tag, d.User, d.Transaction, d.Keys}
+// BackupActivityOf converts a chart of the backups.
+func BackupActivityOf(a client.Activity, earlier view.Earlier, deletions []client.Deletion, gaps []client.Interval) BackupActivity {
+	return BackupActivity{
+		Activity: ActivityOf(a, earlier), Gaps: Each(gaps, func(g client.Interval) Gap { return Gap(g) }),
+		Deletions: Each(deletions, func(d client.Deletion) Deletion { return Deletion{d.At, d.Tag, d.User, d.Transaction, d.Keys} }),
+	}
 }
