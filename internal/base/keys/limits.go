@@ -302,7 +302,7 @@ func CheckPage(p *pb.Page) error {
 	}
 	switch {
 	case p.GetRows() != nil:
-		return checkExpressions(p.GetRows().Where, p.GetRows().Aggregate)
+		return cmp.Or(checkExpressions(p.GetRows().Where, p.GetRows().Aggregate), checkLookup(p.GetRows()))
 	case p.GetHistory() != nil:
 		if len(p.Spans) > 1 || !IsPoint(p.Spans[0]) {
 			return invalid("a history is of exactly one key")

@@ -367,6 +367,8 @@ type Settings struct {
 	UsersUnconfirmed bool `protobuf:"varint,500,opt,name=users_unconfirmed,json=usersUnconfirmed,proto3" json:"users_unconfirmed,omitempty"`
 	// Up to this timestamp, a write with an idempotency key may have left no trace: see Command.trace. Since cluster version 6.
 	UntracedUntil int64 `protobuf:"varint,1680,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
+	// Since cluster version 6.
+	Indexes       *SecondaryIndexes `protobuf:"bytes,2300,opt,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,13 @@ func (x *Settings) GetUntracedUntil() int64 {
 		return x.UntracedUntil
 	}
 	return 0
+}
+
+func (x *Settings) GetIndexes() *SecondaryIndexes {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
 }
 
 // Versions is the cluster versions at which a build can run.
@@ -3059,7 +3068,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\rcluster.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\n" +
-	"data.proto\x1a\fepochs.proto\x1a\rrestart.proto\x1a\vusers.proto\"\xbc\x02\n" +
+	"data.proto\x1a\fepochs.proto\x1a\rindexes.proto\x1a\rrestart.proto\x1a\vusers.proto\"\xbc\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3075,7 +3084,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xb3\x04\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xe8\x04\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -3094,7 +3103,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01\x12\x1c\n" +
 	"\tcopy_rate\x18\xe0\x03 \x01(\x04R\bcopyRate\x12,\n" +
 	"\x11users_unconfirmed\x18\xf4\x03 \x01(\bR\x10usersUnconfirmed\x12&\n" +
-	"\x0euntraced_until\x18\x90\r \x01(\x03R\runtracedUntilB\x14\n" +
+	"\x0euntraced_until\x18\x90\r \x01(\x03R\runtracedUntil\x123\n" +
+	"\aindexes\x18\xfc\x11 \x01(\v2\x18.ebb.v1.SecondaryIndexesR\aindexesB\x14\n" +
 	"\x12_old_history_until\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
@@ -3359,103 +3369,105 @@ func file_cluster_proto_rawDescGZIP() []byte {
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_cluster_proto_goTypes = []any{
-	(Node_State)(0),       // 0: ebb.v1.Node.State
-	(Lookup_Source)(0),    // 1: ebb.v1.Lookup.Source
-	(Problem_Kind)(0),     // 2: ebb.v1.Problem.Kind
-	(*Node)(nil),          // 3: ebb.v1.Node
-	(*Settings)(nil),      // 4: ebb.v1.Settings
-	(*Versions)(nil),      // 5: ebb.v1.Versions
-	(*Pin)(nil),           // 6: ebb.v1.Pin
-	(*Pinned)(nil),        // 7: ebb.v1.Pinned
-	(*Policy)(nil),        // 8: ebb.v1.Policy
-	(*NodeIDs)(nil),       // 9: ebb.v1.NodeIDs
-	(*Unrestored)(nil),    // 10: ebb.v1.Unrestored
-	(*Reach)(nil),         // 11: ebb.v1.Reach
-	(*Abandoned)(nil),     // 12: ebb.v1.Abandoned
-	(*Hello)(nil),         // 13: ebb.v1.Hello
-	(*HelloResult)(nil),   // 14: ebb.v1.HelloResult
-	(*Init)(nil),          // 15: ebb.v1.Init
-	(*Lookup)(nil),        // 16: ebb.v1.Lookup
-	(*LookupResult)(nil),  // 17: ebb.v1.LookupResult
-	(*Split)(nil),         // 18: ebb.v1.Split
-	(*Now)(nil),           // 19: ebb.v1.Now
-	(*Configure)(nil),     // 20: ebb.v1.Configure
-	(*PutPin)(nil),        // 21: ebb.v1.PutPin
-	(*PinRights)(nil),     // 22: ebb.v1.PinRights
-	(*DropPin)(nil),       // 23: ebb.v1.DropPin
-	(*GetPolicy)(nil),     // 24: ebb.v1.GetPolicy
-	(*SetNode)(nil),       // 25: ebb.v1.SetNode
-	(*GetStatus)(nil),     // 26: ebb.v1.GetStatus
-	(*RangeState)(nil),    // 27: ebb.v1.RangeState
-	(*ListRanges)(nil),    // 28: ebb.v1.ListRanges
-	(*RangeList)(nil),     // 29: ebb.v1.RangeList
-	(*Problem)(nil),       // 30: ebb.v1.Problem
-	(*StoreState)(nil),    // 31: ebb.v1.StoreState
-	(*NodeStatus)(nil),    // 32: ebb.v1.NodeStatus
-	(*Status)(nil),        // 33: ebb.v1.Status
-	(*GetNodeStatus)(nil), // 34: ebb.v1.GetNodeStatus
-	(*Order)(nil),         // 35: ebb.v1.Order
-	(*Pinned_Part)(nil),   // 36: ebb.v1.Pinned.Part
-	(*NodeIDs_Run)(nil),   // 37: ebb.v1.NodeIDs.Run
-	(*Span)(nil),          // 38: ebb.v1.Span
-	(*Doubt)(nil),         // 39: ebb.v1.Doubt
-	(*User)(nil),          // 40: ebb.v1.User
-	(*Route)(nil),         // 41: ebb.v1.Route
-	(*Waiting)(nil),       // 42: ebb.v1.Waiting
-	(*KeeperState)(nil),   // 43: ebb.v1.KeeperState
-	(*Epoch)(nil),         // 44: ebb.v1.Epoch
+	(Node_State)(0),          // 0: ebb.v1.Node.State
+	(Lookup_Source)(0),       // 1: ebb.v1.Lookup.Source
+	(Problem_Kind)(0),        // 2: ebb.v1.Problem.Kind
+	(*Node)(nil),             // 3: ebb.v1.Node
+	(*Settings)(nil),         // 4: ebb.v1.Settings
+	(*Versions)(nil),         // 5: ebb.v1.Versions
+	(*Pin)(nil),              // 6: ebb.v1.Pin
+	(*Pinned)(nil),           // 7: ebb.v1.Pinned
+	(*Policy)(nil),           // 8: ebb.v1.Policy
+	(*NodeIDs)(nil),          // 9: ebb.v1.NodeIDs
+	(*Unrestored)(nil),       // 10: ebb.v1.Unrestored
+	(*Reach)(nil),            // 11: ebb.v1.Reach
+	(*Abandoned)(nil),        // 12: ebb.v1.Abandoned
+	(*Hello)(nil),            // 13: ebb.v1.Hello
+	(*HelloResult)(nil),      // 14: ebb.v1.HelloResult
+	(*Init)(nil),             // 15: ebb.v1.Init
+	(*Lookup)(nil),           // 16: ebb.v1.Lookup
+	(*LookupResult)(nil),     // 17: ebb.v1.LookupResult
+	(*Split)(nil),            // 18: ebb.v1.Split
+	(*Now)(nil),              // 19: ebb.v1.Now
+	(*Configure)(nil),        // 20: ebb.v1.Configure
+	(*PutPin)(nil),           // 21: ebb.v1.PutPin
+	(*PinRights)(nil),        // 22: ebb.v1.PinRights
+	(*DropPin)(nil),          // 23: ebb.v1.DropPin
+	(*GetPolicy)(nil),        // 24: ebb.v1.GetPolicy
+	(*SetNode)(nil),          // 25: ebb.v1.SetNode
+	(*GetStatus)(nil),        // 26: ebb.v1.GetStatus
+	(*RangeState)(nil),       // 27: ebb.v1.RangeState
+	(*ListRanges)(nil),       // 28: ebb.v1.ListRanges
+	(*RangeList)(nil),        // 29: ebb.v1.RangeList
+	(*Problem)(nil),          // 30: ebb.v1.Problem
+	(*StoreState)(nil),       // 31: ebb.v1.StoreState
+	(*NodeStatus)(nil),       // 32: ebb.v1.NodeStatus
+	(*Status)(nil),           // 33: ebb.v1.Status
+	(*GetNodeStatus)(nil),    // 34: ebb.v1.GetNodeStatus
+	(*Order)(nil),            // 35: ebb.v1.Order
+	(*Pinned_Part)(nil),      // 36: ebb.v1.Pinned.Part
+	(*NodeIDs_Run)(nil),      // 37: ebb.v1.NodeIDs.Run
+	(*SecondaryIndexes)(nil), // 38: ebb.v1.SecondaryIndexes
+	(*Span)(nil),             // 39: ebb.v1.Span
+	(*Doubt)(nil),            // 40: ebb.v1.Doubt
+	(*User)(nil),             // 41: ebb.v1.User
+	(*Route)(nil),            // 42: ebb.v1.Route
+	(*Waiting)(nil),          // 43: ebb.v1.Waiting
+	(*KeeperState)(nil),      // 44: ebb.v1.KeeperState
+	(*Epoch)(nil),            // 45: ebb.v1.Epoch
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	38, // 1: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	36, // 2: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
-	4,  // 3: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
-	6,  // 4: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	39, // 5: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
-	38, // 6: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
-	11, // 7: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
-	10, // 8: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
-	9,  // 9: ebb.v1.Policy.forgotten:type_name -> ebb.v1.NodeIDs
-	37, // 10: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
-	38, // 11: ebb.v1.Reach.write:type_name -> ebb.v1.Span
-	38, // 12: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
-	38, // 13: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
-	3,  // 14: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 15: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	40, // 16: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
-	4,  // 17: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	38, // 18: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 19: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	41, // 20: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	41, // 21: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 22: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 23: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 24: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	22, // 25: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	38, // 26: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	38, // 27: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
-	22, // 28: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 29: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	41, // 30: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	38, // 31: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	27, // 32: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 33: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	30, // 34: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	42, // 35: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 36: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	31, // 37: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	43, // 38: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
-	5,  // 39: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	30, // 40: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	32, // 41: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 42: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	44, // 43: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
-	38, // 44: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	38, // 1: ebb.v1.Settings.indexes:type_name -> ebb.v1.SecondaryIndexes
+	39, // 2: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	36, // 3: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	4,  // 4: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
+	6,  // 5: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
+	40, // 6: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	39, // 7: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
+	11, // 8: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
+	10, // 9: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
+	9,  // 10: ebb.v1.Policy.forgotten:type_name -> ebb.v1.NodeIDs
+	37, // 11: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
+	39, // 12: ebb.v1.Reach.write:type_name -> ebb.v1.Span
+	39, // 13: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
+	39, // 14: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	3,  // 15: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 16: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	41, // 17: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
+	4,  // 18: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	39, // 19: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 20: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	42, // 21: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	42, // 22: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 23: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 24: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 25: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	22, // 26: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	39, // 27: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	39, // 28: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
+	22, // 29: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 30: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	42, // 31: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	39, // 32: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	27, // 33: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 34: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	30, // 35: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	43, // 36: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 37: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	31, // 38: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	44, // 39: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 40: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	30, // 41: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	32, // 42: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 43: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	45, // 44: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	39, // 45: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3466,6 +3478,7 @@ func file_cluster_proto_init() {
 	file_clock_proto_init()
 	file_data_proto_init()
 	file_epochs_proto_init()
+	file_indexes_proto_init()
 	file_restart_proto_init()
 	file_users_proto_init()
 	file_cluster_proto_msgTypes[1].OneofWrappers = []any{}

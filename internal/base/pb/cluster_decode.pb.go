@@ -68,6 +68,8 @@ func (m *Settings) decode(data []byte, borrow bool) error {
 			m.UsersUnconfirmed = d.varint() != 0
 		case 1680:
 			m.UntracedUntil = int64(d.varint())
+		case 2300:
+			d.check(orNew(&m.Indexes).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

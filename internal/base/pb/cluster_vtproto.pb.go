@@ -60,6 +60,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.CopyRate = m.CopyRate
 	r.UsersUnconfirmed = m.UsersUnconfirmed
 	r.UntracedUntil = m.UntracedUntil
+	r.Indexes = m.Indexes.CloneVT()
 	if rhs := m.AlwaysLeave; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1081,6 +1082,20 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Indexes != nil {
+		size, err := m.Indexes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.UntracedUntil != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntracedUntil))
@@ -3719,6 +3734,10 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.UntracedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntracedUntil))
+	}
+	if m.Indexes != nil {
+		l = m.Indexes.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -17,6 +17,8 @@ const (
 	GateCounters Gate = Version6
 	// GateChecks: it would answer a check's query with plain versions, in which the check would find no break.
 	GateChecks Gate = Version6
+	// GateIndexes: it would drop their declarations from the settings, and keep no postings up to date.
+	GateIndexes Gate = Version6
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version6
 	// GateFix is for fixes. It would take one's record for a rewind's, and refuse its requests.

@@ -233,6 +233,202 @@ func (x *Unjudged) GetReason() string {
 	return ""
 }
 
+// IndexLookup makes a RowsQuery list the rows that have some values of a secondary index, in its order.
+// A row's position in that order is a byte string that ends with its key. Since cluster version 6.
+type IndexLookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SecondaryIndex.id and SecondaryIndex.on.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	On    string `protobuf:"bytes,2,opt,name=on,proto3" json:"on,omitempty"`
+	// JSON values for the leading columns, and bounds on the next one, each empty if there is none.
+	Equal        []string `protobuf:"bytes,3,rep,name=equal,proto3" json:"equal,omitempty"`
+	Low          string   `protobuf:"bytes,4,opt,name=low,proto3" json:"low,omitempty"`
+	High         string   `protobuf:"bytes,5,opt,name=high,proto3" json:"high,omitempty"`
+	LowExcluded  bool     `protobuf:"varint,6,opt,name=low_excluded,json=lowExcluded,proto3" json:"low_excluded,omitempty"`
+	HighExcluded bool     `protobuf:"varint,7,opt,name=high_excluded,json=highExcluded,proto3" json:"high_excluded,omitempty"`
+	// Leaves out the positions up to this one, or in reverse those from it on.
+	After []byte `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
+	// If set, the page ends at about this size, unless the node's own limit is lower.
+	Bytes uint32 `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Reads the rows themselves, and no postings.
+	Scan          bool `protobuf:"varint,10,opt,name=scan,proto3" json:"scan,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexLookup) Reset() {
+	*x = IndexLookup{}
+	mi := &file_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexLookup) ProtoMessage() {}
+
+func (x *IndexLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexLookup.ProtoReflect.Descriptor instead.
+func (*IndexLookup) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IndexLookup) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *IndexLookup) GetOn() string {
+	if x != nil {
+		return x.On
+	}
+	return ""
+}
+
+func (x *IndexLookup) GetEqual() []string {
+	if x != nil {
+		return x.Equal
+	}
+	return nil
+}
+
+func (x *IndexLookup) GetLow() string {
+	if x != nil {
+		return x.Low
+	}
+	return ""
+}
+
+func (x *IndexLookup) GetHigh() string {
+	if x != nil {
+		return x.High
+	}
+	return ""
+}
+
+func (x *IndexLookup) GetLowExcluded() bool {
+	if x != nil {
+		return x.LowExcluded
+	}
+	return false
+}
+
+func (x *IndexLookup) GetHighExcluded() bool {
+	if x != nil {
+		return x.HighExcluded
+	}
+	return false
+}
+
+func (x *IndexLookup) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *IndexLookup) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *IndexLookup) GetScan() bool {
+	if x != nil {
+		return x.Scan
+	}
+	return false
+}
+
+// LookupPage is the rest of such a page's answer. Like any page, it answers only for the keys below PageResult.resume, even in reverse.
+type LookupPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each row, its position without its key, after its length.
+	Tuples []byte `protobuf:"bytes,1,opt,name=tuples,proto3" json:"tuples,omitempty"`
+	// If set, the page answers only up to this position. It is that of a row which the caller may read.
+	Through []byte `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	// The postings were of no use, so further pages had better scan.
+	GaveUp bool `protobuf:"varint,3,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
+	// How many rows were scanned.
+	Scanned       uint64 `protobuf:"varint,4,opt,name=scanned,proto3" json:"scanned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupPage) Reset() {
+	*x = LookupPage{}
+	mi := &file_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupPage) ProtoMessage() {}
+
+func (x *LookupPage) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupPage.ProtoReflect.Descriptor instead.
+func (*LookupPage) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LookupPage) GetTuples() []byte {
+	if x != nil {
+		return x.Tuples
+	}
+	return nil
+}
+
+func (x *LookupPage) GetThrough() []byte {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *LookupPage) GetGaveUp() bool {
+	if x != nil {
+		return x.GaveUp
+	}
+	return false
+}
+
+func (x *LookupPage) GetScanned() uint64 {
+	if x != nil {
+		return x.Scanned
+	}
+	return 0
+}
+
 var File_query_proto protoreflect.FileDescriptor
 
 const file_query_proto_rawDesc = "" +
@@ -253,7 +449,25 @@ const file_query_proto_rawDesc = "" +
 	"\bUnjudged\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reasonB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xf7\x01\n" +
+	"\vIndexLookup\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x0e\n" +
+	"\x02on\x18\x02 \x01(\tR\x02on\x12\x14\n" +
+	"\x05equal\x18\x03 \x03(\tR\x05equal\x12\x10\n" +
+	"\x03low\x18\x04 \x01(\tR\x03low\x12\x12\n" +
+	"\x04high\x18\x05 \x01(\tR\x04high\x12!\n" +
+	"\flow_excluded\x18\x06 \x01(\bR\vlowExcluded\x12#\n" +
+	"\rhigh_excluded\x18\a \x01(\bR\fhighExcluded\x12\x14\n" +
+	"\x05after\x18\b \x01(\fR\x05after\x12\x14\n" +
+	"\x05bytes\x18\t \x01(\rR\x05bytes\x12\x12\n" +
+	"\x04scan\x18\n" +
+	" \x01(\bR\x04scan\"q\n" +
+	"\n" +
+	"LookupPage\x12\x16\n" +
+	"\x06tuples\x18\x01 \x01(\fR\x06tuples\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\fR\athrough\x12\x17\n" +
+	"\agave_up\x18\x03 \x01(\bR\x06gaveUp\x12\x18\n" +
+	"\ascanned\x18\x04 \x01(\x04R\ascannedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_query_proto_rawDescOnce sync.Once
@@ -267,11 +481,13 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_query_proto_goTypes = []any{
-	(*Aggregate)(nil),  // 0: ebb.v1.Aggregate
-	(*GroupTotal)(nil), // 1: ebb.v1.GroupTotal
-	(*Unjudged)(nil),   // 2: ebb.v1.Unjudged
+	(*Aggregate)(nil),   // 0: ebb.v1.Aggregate
+	(*GroupTotal)(nil),  // 1: ebb.v1.GroupTotal
+	(*Unjudged)(nil),    // 2: ebb.v1.Unjudged
+	(*IndexLookup)(nil), // 3: ebb.v1.IndexLookup
+	(*LookupPage)(nil),  // 4: ebb.v1.LookupPage
 }
 var file_query_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -292,7 +508,7 @@ func file_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

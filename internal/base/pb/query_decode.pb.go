@@ -65,3 +65,57 @@ func (m *Unjudged) decode(data []byte, borrow bool) error {
 	}
 	return d.err
 }
+
+func (m *IndexLookup) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *IndexLookup) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *IndexLookup) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Index = d.varint()
+		case 2:
+			m.On = d.string()
+		case 3:
+			m.Equal = append(m.Equal, d.string())
+		case 4:
+			m.Low = d.string()
+		case 5:
+			m.High = d.string()
+		case 6:
+			m.LowExcluded = d.varint() != 0
+		case 7:
+			m.HighExcluded = d.varint() != 0
+		case 8:
+			m.After = d.bytes()
+		case 9:
+			m.Bytes = uint32(d.varint())
+		case 10:
+			m.Scan = d.varint() != 0
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *LookupPage) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *LookupPage) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *LookupPage) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Tuples = d.bytes()
+		case 2:
+			m.Through = d.bytes()
+		case 3:
+			m.GaveUp = d.varint() != 0
+		case 4:
+			m.Scanned = d.varint()
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}

@@ -24,9 +24,10 @@ func AggregateOf(q *pb.Page) *pb.Aggregate {
 	return cmp.Or(q.GetRows().GetAggregate(), q.GetDiff().GetAggregate())
 }
 
-// Evaluates reports whether a scan or a diff has a filter or an aggregate.
+// Evaluates reports whether a scan or a diff runs expressions on its rows.
 func Evaluates(q *pb.Page) bool {
-	return q.GetRows().GetWhere() != "" || q.GetDiff().GetWhere() != "" || AggregateOf(q) != nil || q.GetRows().GetCheck() != nil
+	return q.GetRows().GetWhere() != "" || q.GetDiff().GetWhere() != "" || AggregateOf(q) != nil || q.GetRows().GetCheck() != nil ||
+		q.GetRows().GetLookup() != nil
 }
 
 // Measures are the numbers of a row, or of a group of rows. One that was not asked for is nil.

@@ -36,6 +36,8 @@ func check(environment *cel.Env, source string, scope Scope, result Result) erro
 		return errors.New("it must be true or false")
 	case result == Number && kind != types.IntKind:
 		return errors.New("it must be a number")
+	case result == column && !slices.Contains([]types.Kind{types.IntKind, types.StringKind, types.BoolKind}, kind):
+		return errors.New("it must be a number, a string, or true or false; int(t) gives the seconds of a time, and x.?field.orValue(null) a field or null")
 	}
 	return nil
 }

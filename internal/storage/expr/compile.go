@@ -41,6 +41,9 @@ const (
 	Condition Result = iota
 	Number
 	Anything
+	// Columns is what a secondary index is on: a list of expressions, or one alone. Each is a column.
+	Columns
+	column
 )
 
 // Expr is a compiled expression. Any number of goroutines may evaluate it.
@@ -53,6 +56,8 @@ type Expr struct {
 	usesOld bool
 	// places says how an assignment writes the result.
 	places places
+	// columns stand in for the program, if the result is Columns.
+	columns []*Expr
 }
 
 // UsesOld reports whether the expression names the variable old.
@@ -132,7 +137,9 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	source = widenIntegers(environment, source)
+	if source = widenIntegers(environment, source); result == Columns {
+		return compileColumns(environment, source, scope)
+	}
 	if err := check(environment, source, scope, result); err != nil {
 		return nil, err
 	}

@@ -35,6 +35,9 @@ type Row struct {
 	// scope is that of the latest expression, for Explain.
 	scope  Scope
 	editor editor
+	// cells are the values of a secondary index's columns, and tuple is memory for their encoding.
+	cells []ref.Val
+	tuple []byte
 }
 
 // SetValue moves to a row of a scan. The Row uses the bytes until it moves again.

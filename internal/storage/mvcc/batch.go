@@ -20,8 +20,9 @@ type Batch struct {
 	review    review
 	commits   atomic.Uint64
 	scratch   []byte
-	committed int64 // bytes
-	err       error // reported by Commit
+	poster    *poster // made when it is first needed
+	committed int64   // bytes
+	err       error   // reported by Commit
 }
 
 // NewBatch returns an empty batch.
@@ -133,7 +134,14 @@ func (b *Batch) commit(unless func() bool) error {
 	err := b.err
 	if err == nil && !b.Empty() {
 		size := uint64(b.batch.Len())
-		err = b.engine.dead.commit(b.batch, b.replaced, unless)
+		err = b.engine.dead.commit(b.batch, b.replaced, func() error {
+			if unless != nil && unless() {
+				return ErrReplaced
+			}
+			b.engine.postings.follow(b)
+			size = uint64(b.batch.Len())
+			return b.err
+		})
 		b.committed += int64(size)
 		b.engine.commits.Add(1)
 		b.engine.upkeep.committed(size, b.freed)

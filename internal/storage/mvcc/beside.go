@@ -62,7 +62,7 @@ func (in *Incoming) replacesBeside(span *pb.Span) bool {
 func (in *Incoming) dropStrays(had *pb.Span) error {
 	b := in.engine.NewBatch()
 	for _, span := range keys.Subtract([]*pb.Span{had}, []*pb.Span{in.span}) {
-		if in.replacesBeside(span) {
+		if b.replace(in.space, span); in.replacesBeside(span) {
 			b.clearBeside(span)
 		}
 	}

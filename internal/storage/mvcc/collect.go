@@ -182,6 +182,9 @@ func (k *collector) collectKey(c *Cursor, from place) int64 {
 }
 
 func (k *collector) deleteRun(c *Cursor) {
+	if len(k.run) > 0 && c.view.Space == User {
+		c.reader.engine.postings.noteGarbage(c.Key(), len(k.run))
+	}
 	for _, g := range k.run {
 		k.edits.Freed += uint64(len(c.prefix) + suffixBytes + g.valueSize)
 		if len(k.run) < longRun {

@@ -160,8 +160,8 @@ func (x *deadIndex) publish() error {
 }
 
 // commit commits a batch, which may be empty, once no dead span has a key that it writes or a span that it replaces.
-// If unless is set, and returns true at a moment when no batch that replaces spans can commit, it fails with ErrReplaced.
-func (x *deadIndex) commit(batch *pebble.Batch, replaced []*pb.Span, unless func() bool) error {
+// It calls last while it holds commits. That may refuse the batch, or add to it anything but users' versions.
+func (x *deadIndex) commit(batch *pebble.Batch, replaced []*pb.Span, last func() error) error {
 	w, latest, err := writtenBy(batch, replaced)
 	if err != nil {
 		return err
@@ -173,8 +173,8 @@ func (x *deadIndex) commit(batch *pebble.Batch, replaced []*pb.Span, unless func
 		x.commits.RLock()
 		defer x.commits.RUnlock()
 	}
-	if unless != nil && unless() {
-		return ErrReplaced
+	if err := last(); err != nil {
+		return err
 	}
 	if w == nil {
 		return batch.Commit(pebble.NoSync)

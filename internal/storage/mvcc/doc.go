@@ -37,6 +37,10 @@
 // A walk over the keys that changed in some window follows the replica's index of changes (index.go),
 // and where that has a gap, skips the blocks whose timestamps are all outside the window.
 //
+// # Secondary indexes
+//
+// Each version that is stored or staged has postings, which say under which values its key may be found (postings.go).
+//
 // # Durability
 //
 // There is no write-ahead log: the Raft log is replayed instead. After a crash the engine holds

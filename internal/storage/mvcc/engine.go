@@ -52,6 +52,7 @@ type Engine struct {
 	ingesting sync.RWMutex
 
 	dead            deadIndex
+	postings        Postings
 	sharedIterators sharedIterators
 	commits         atomic.Uint64 // batches and ingestions, each counted once it is visible
 	flushMu         sync.Mutex
@@ -78,7 +79,7 @@ func Open(o Options) (*Engine, error) {
 	if e.db, err = pebble.Open(o.Dir, e.pebble); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(markDamage(err), e.files.mark.Close()))
 	}
-	if err := errors.Join(e.checkFormat(), e.checkBlobs(), e.dead.open(e.db, o), o.FS.RemoveAll(e.incomingDir())); err != nil {
+	if err := errors.Join(e.checkFormat(), e.checkBlobs(), e.dead.open(e.db, o), e.postings.open(e), o.FS.RemoveAll(e.incomingDir())); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", o.Dir, errors.Join(err, e.db.Close(), e.files.mark.Close()))
 	}
 	e.upkeep.start(e.db, e.pebble.MemTableSize)
@@ -142,7 +143,7 @@ func (e *Engine) flush(frequent bool) error {
 }
 
 func (e *Engine) compactAll() error {
-	_, end := regionBounds(regionStaged, nil)
+	_, end := regionBounds(regionPostings, nil)
 	return e.db.Compact(context.Background(), appendPrefix(nil, regionOwn, nil), end, false)
 }
 

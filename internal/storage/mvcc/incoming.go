@@ -216,6 +216,7 @@ func (in *Incoming) closeTable() error {
 func (in *Incoming) Abort() {
 	// A table that cannot be closed or removed is of no use, and the next Open clears it away.
 	_ = in.closeTable()
+	in.engine.postings.arrived(in)
 	for _, path := range in.paths {
 		_ = in.engine.options.FS.Remove(path)
 	}
@@ -229,6 +230,7 @@ func (in *Incoming) Prepare() (ingests bool, err error) {
 		// Tables bypass the memtable, so earlier batches must reach the disk first, and so must the end of the dead spans.
 		b := in.engine.NewBatch()
 		b.replace(in.space, in.span)
+		in.engine.postings.expect(in)
 		if in.prepared, in.err = true, cmp.Or(b.Commit(), in.finishTables()); in.err == nil {
 			in.err = in.engine.Flush()
 		}

@@ -34,6 +34,8 @@ const (
 	regionUser
 	regionReceipts // see receipts.go
 	regionStaged   // see staged.go
+	regionPostings // see postings.go
+	regionPadding  // see scrub_manifest.go
 
 	suffixBytes = 9
 	// keyOverhead is how much longer a version's Pebble key is than the user's.

@@ -92,6 +92,7 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 		ErrorIfNotExists:            o.MustExist,
 		Comparer:                    comparer,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
+		MaxManifestFileSize:         maxManifest,
 		DisableWAL:                  true,
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newTimeCollector},
 		CacheSize:                   o.Memory * usableMemory / 100,
@@ -150,7 +151,7 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 	return p
 }
 
-// endOfKind ends a table where the users' keys begin, where they end, and where the staged versions begin.
+// endOfKind ends a table where the users' keys begin, where they end, and where the staged versions and the postings begin.
 // Every flush has records in it, and a
 // table that reached from them to its first user key would overlap all the keys between.
 func endOfKind(start []byte) (end []byte) {
@@ -160,6 +161,8 @@ func endOfKind(start []byte) (end []byte) {
 		end = receipts
 	} else if staged, _ := regionBounds(regionStaged, nil); compare(start, staged) < 0 {
 		end = staged
+	} else if postings, _ := regionBounds(regionPostings, nil); compare(start, postings) < 0 {
+		end = postings
 	}
 	return end
 }

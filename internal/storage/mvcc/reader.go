@@ -49,6 +49,8 @@ type Reader struct {
 	deadIndex *deadIndex
 	dead      *deadSet
 	seen      *written
+	// commits is how many of the engine's are surely in that state.
+	commits uint64
 	// threshold is that of the spans that the reader is confined to.
 	threshold int64
 	// ration is the work left; see Ration.
@@ -77,7 +79,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{engine: e, view: view, sharedIterator: m, ration: math.MaxInt, yield: e.yield, abridgeAfter: chain.Short}
+	r := &Reader{engine: e, view: view, sharedIterator: m, commits: m.commits, ration: math.MaxInt, yield: e.yield, abridgeAfter: chain.Short}
 	if r.deadIndex = &e.dead; view.Space == User {
 		r.dead, r.seen = m.dead, m.seen
 	}

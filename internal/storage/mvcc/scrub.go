@@ -14,12 +14,13 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// A deleted value stays on disk in four places, which a scrub takes in turn:
+// A deleted value stays on disk in five places, which a scrub takes in turn:
 //
 //  1. In its table, until a compaction brings the deletion down to it.
 //  2. Behind a virtual table. A snapshot or a range deletion cuts keys out of a table without rewriting its file.
 //  3. In a blob file, until that is rewritten.
-//  4. In a file that has been replaced, until its last reader has gone and Pebble has removed it.
+//  4. In the manifest, if it was indexed (scrub_manifest.go).
+//  5. In a file that has been replaced, until its last reader has gone and Pebble has removed it.
 
 const blobPoll = 100 * time.Millisecond
 
@@ -39,6 +40,7 @@ func (e *Engine) Scrub(ctx context.Context, set []*pb.Span) (gone func() (bool, 
 		func() error { return e.compactErased(ctx, set) },
 		func() error { return e.rewriteVirtualTables(ctx) },
 		func() error { return e.rewriteBlobs(ctx) },
+		func() error { return e.outlastManifest(ctx) },
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -53,6 +55,9 @@ func (e *Engine) compactErased(ctx context.Context, set []*pb.Span) error {
 	_, upper := indexBounds(math.MaxUint64)
 	// The records have had the values of prepared transactions, and the meta range those of rewinds.
 	err := cmp.Or(e.db.Compact(ctx, lower, upper, false), e.compactRegion(ctx, regionRecords, nil), e.compactRegion(ctx, regionMeta, nil))
+	if err == nil { // postings are in the order of their values, so those of a key may be anywhere
+		err = e.compactRegion(ctx, regionPostings, nil)
+	}
 	for i := 0; i < len(set) && err == nil; i++ {
 		err = cmp.Or(e.compactRegion(ctx, regionUser, set[i]), e.compactRegion(ctx, regionReceipts, set[i]), e.compactRegion(ctx, regionStaged, set[i]))
 	}

@@ -65,7 +65,11 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 	var err error
 	switch q := request.Query.(type) {
 	case *pb.Page_Rows:
-		err = p.rows(q.Rows)
+		if q.Rows.GetLookup() != nil {
+			err = p.lookUp(q.Rows)
+		} else {
+			err = p.rows(q.Rows)
+		}
 	case *pb.Page_History:
 		err = p.history(q.History)
 	case *pb.Page_Diff:

@@ -15,6 +15,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/harness/lookups"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
@@ -35,9 +36,11 @@ type ledger struct {
 	queue      bool
 	head, tail int
 	// busy says that most transactions come in bursts of good writes to one key.
-	busy     bool
-	requests uint64
-	attempts uint64
+	busy bool
+	// documents says that most writes put one, for an index to be on.
+	documents bool
+	requests  uint64
+	attempts  uint64
 	// seen counts the rare things that have happened.
 	seen map[string]int
 }
@@ -123,6 +126,8 @@ func wire(spans ...eager.Span) (set []*pb.Span) {
 
 func (l *ledger) anyWrite(key string) eager.Write {
 	switch roll := l.IntN(40); {
+	case roll < 30 && l.documents:
+		return eager.Write{Key: key, Value: string(lookups.Document(l.Rand))}
 	case roll < 22:
 		return eager.Write{Op: eager.Add, Key: key, Amount: l.Int64N(19) - 9}
 	case roll < 31:

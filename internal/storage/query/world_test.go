@@ -32,6 +32,8 @@ type world struct {
 	highest int64
 	// fixes counts those that have begun.
 	fixes uint64
+	// meanwhile, if set, is more background work.
+	meanwhile func()
 }
 
 // fault is a mistake that the world can make on purpose, to show that the checks would catch it.
@@ -152,6 +154,9 @@ func (w *world) step() {
 
 // background takes a step that changes no answer, except that the threshold may rise as far as limit.
 func (w *world) background(limit int64) {
+	if w.meanwhile != nil {
+		w.meanwhile()
+	}
 	n := pick(w, w.nodes[:]...)
 	i := w.IntN(len(n.replicas))
 	switch roll := w.IntN(55); {
