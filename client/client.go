@@ -92,6 +92,8 @@ type Client struct {
 	close     func()
 	// version is the cluster's, as last heard.
 	version *atomic.Uint32
+	// declarations are those of secondary indexes.
+	declarations *declarations
 }
 
 // Open returns a client. It connects when it is first used.
@@ -135,6 +137,7 @@ func Over(rt sched.Runtime, network route.Network, opts Options) *Client {
 
 func newClient(rt sched.Runtime, network route.Network, opts Options, connects bool) *Client {
 	c := &Client{rt: rt, endpoints: slices.Clone(opts.Endpoints), timeout: cmp.Or(opts.Timeout, DefaultTimeout), tag: opts.Tag, force: opts.Force, lists: usualLists}
+	c.declarations = new(declarations)
 	if rt != sched.Real {
 		c.lists = smallLists
 	}

@@ -240,7 +240,7 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	finishErasing, finishRestoring, finishAudited := r.startErasing(ctx), r.startRestoring(ctx), r.startAudited(ctx)
-	finishFixing, finishChecking := r.startFixing(ctx), r.startChecking(ctx)
+	finishFixing, finishChecking, finishLookingUp := r.startFixing(ctx), r.startChecking(ctx), r.startLookingUp(ctx)
 	trial, err := r.nemesis.Trial(r.traffic.Serve)
 	made := []record.Fault{trial}
 	if err == nil {
@@ -257,7 +257,7 @@ func (r *runner) breakAndHeal(ctx context.Context) ([]record.Fault, error) {
 	if err := r.await(ctx, "heal", r.cluster.Recovered); err != nil {
 		return made, err
 	}
-	return made, errors.Join(r.awaitGateways(ctx), finishErasing(), finishRestoring(), finishAudited(), finishFixing(), finishChecking())
+	return made, errors.Join(r.awaitGateways(ctx), finishErasing(), finishRestoring(), finishAudited(), finishFixing(), finishChecking(), finishLookingUp())
 }
 
 // await gives the cluster its time to get somewhere. A node that ends unasked is a failure at once.

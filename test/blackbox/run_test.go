@@ -52,7 +52,7 @@ func TestUnderFaults(t *testing.T) {
 		t.Skip("each node needs a loopback address of its own")
 	}
 	t.Run("native", func(t *testing.T) {
-		pass(t, quick(t), "faults", "scans repeated in a restored cluster", "tenants erased", "live restores", "turns of fixes", "turns of checks", "entries of the audit log judged")
+		pass(t, quick(t), "faults", "scans repeated in a restored cluster", "tenants erased", "live restores", "turns of fixes", "turns of checks", "turns of lookups", "entries of the audit log judged")
 	})
 	t.Run("secure", func(t *testing.T) {
 		o := quick(t)

@@ -175,6 +175,18 @@ class ClientTest(unittest.TestCase):
         db.remove_check("py")
         self.assertEqual(list(db.checks()), [])
 
+    def test_lookup_follows_its_pages_in_the_order_of_the_index(self) -> None:
+        db = self.open()
+        db.add_index({"name": "py", "spans": [{"prefix": "indexed/"}], "on": "[value.status, value.due]"})
+        for key, status, due in [("a", '"7"', "0.3"), ("b", '"7"', "0.10"), ("c", "null", "1"), ("d", '"7"', "0.2")]:
+            db.put(f"indexed/{key}", f'{{"status":{status},"due":{due}}}')
+        self.assertEqual([row["key"][-1] for row in db.lookup("py", "7", limit=1)], ["b", "d", "a"])
+        self.assertEqual([row["key"][-1] for row in db.lookup("py", "7", above=Decimal("0.1"), below=0.3)], ["d"])
+        self.assertEqual([row["key"][-1] for row in db.lookup("py", None, 1, prefix="indexed/c")], ["c"])
+        self.assertEqual([index["name"] for index in db.indexes()], ["py"])
+        db.drop_index("py")
+        self.assertRaisesRegex(EbbError, "no index", list, db.lookup("py"))
+
     def test_member_of_an_enum_stands_for_its_value(self) -> None:
         class Text(str, Enum):  # noqa: UP042 - a StrEnum would print its value
             KEY = "enum/é"

@@ -4,6 +4,7 @@ import { withQuery } from "./bytes.js";
 import { Draft } from "./draft.js";
 import { EbbError, unanswered } from "./error.js";
 import { datedKey, fixedTime, newKey, usingKey } from "./keys.js";
+import { BOUNDS, type LookupQuery, type Scalar, scalarText } from "./lookup.js";
 import { type Connection, Nodes, type Request } from "./nodes.js";
 import { parseExactly } from "./numbers.js";
 import { mayPass, resend } from "./resend.js";
@@ -151,6 +152,17 @@ export class Ebb {
     return this.#list("/v1/scan", query);
   }
 
+  /** Yields the rows that have some values in an index's first columns, in its order. A bound is on the next column. */
+  lookup(index: string, equal: readonly Scalar[] = [], query: LookupQuery = {}): AsyncGenerator<Row> {
+    const bounds = BOUNDS.flatMap((name) => (query[name] === undefined ? [] : [[name, scalarText(query[name])]]));
+    return this.#list("/v1/lookup", {
+      ...query,
+      ...Object.fromEntries(bounds),
+      index,
+      equal: `[${equal.map(scalarText).join()}]`,
+    });
+  }
+
   count(query: Query<"count">): Promise<Schemas["Count"]> {
     return this.#read("/v1/count", query);
   }
@@ -269,6 +281,19 @@ export class Ebb {
 
   removeCheck(name: string): Promise<void> {
     return this.#release("/v1/checks", name);
+  }
+
+  /** Adds a secondary index, which is built in the background. Declaring the same one again changes nothing. */
+  async addIndex(index: Schemas["IndexRequest"]): Promise<void> {
+    await this.#change(post("/v1/indexes", index));
+  }
+
+  indexes(): AsyncGenerator<Schemas["Index"]> {
+    return this.#list("/v1/indexes", {});
+  }
+
+  dropIndex(name: string): Promise<void> {
+    return this.#release("/v1/indexes", name);
   }
 
   pin(pin: Schemas["PinRequest"]): Promise<Schemas["Pin"]> {

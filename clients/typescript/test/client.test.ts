@@ -164,6 +164,22 @@ test("a check of sums lists the transactions that do not cancel", async (t) => {
   assert.deepEqual(await all(db.checks()), []);
 });
 
+test("a lookup follows its pages in the order of the index", async (t) => {
+  const db = open(t);
+  await db.addIndex({ name: "ts", spans: [{ prefix: "indexed/" }], on: "[value.status, value.due]" });
+  await db.put("indexed/a", '{"status":"7","due":9007199254740993}');
+  await db.put("indexed/b", '{"status":"7","due":0.5}');
+  await db.put("indexed/c", '{"status":null,"due":1}');
+  const keys = async (rows: ReturnType<typeof db.lookup>) => (await all(rows)).map((row) => row.key?.slice(-1));
+  assert.deepEqual(await keys(db.lookup("ts", ["7"], { limit: 1 })), ["b", "a"]);
+  assert.deepEqual(await keys(db.lookup("ts", ["7"], { at_least: 9007199254740993n })), ["a"]);
+  assert.deepEqual(await keys(db.lookup("ts", [null, 1], { prefix: "indexed/c" })), ["c"]);
+  assert.throws(() => db.lookup("ts", [Number.NaN]), /cannot be looked up/);
+  assert.equal((await all(db.indexes()))[0]?.name, "ts");
+  await db.dropIndex("ts");
+  await assert.rejects(all(db.lookup("ts")), /no index/);
+});
+
 test("a named feed goes on from the cursor that was saved", async (t) => {
   const db = open(t);
   await db.addFeed({ name: "mailer", spans: [{ prefix: "outbox/" }] });

@@ -165,6 +165,7 @@ func WithDefaults(settings *pb.Settings) *pb.Settings {
 		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
 		UntracedUntil:    settings.GetUntracedUntil(),
 		UsersUnconfirmed: settings.GetUsersUnconfirmed(), Counters: settings.GetCounters(), NoCounters: settings.GetNoCounters(),
+		Indexes: settings.GetIndexes(),
 	})
 }
 
@@ -179,6 +180,7 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		CountersNamed:   base.CountersNamed,
 		Counters:        base.Counters,
 		NoCounters:      base.NoCounters,
+		Indexes:         base.Indexes,
 		Version:         base.Version,
 		MendedAt:        base.MendedAt,
 		MendedHorizon:   base.MendedHorizon,

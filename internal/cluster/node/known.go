@@ -136,6 +136,9 @@ func (m *member) learn(change func(*pb.Known) *pb.Known) {
 		m.node.cfg.NoteVersion(next.Policy.ClusterVersion())
 		m.store.SetPolicy(m.policy())
 	}
+	if old.Policy.GetSettings().GetIndexes() != next.Policy.GetSettings().GetIndexes() {
+		m.indexes.Follow()
+	}
 }
 
 func (m *member) policy() *pb.Policy { return m.known.Load().Policy }

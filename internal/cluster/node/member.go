@@ -22,6 +22,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 	"github.com/ebbkv/ebb/internal/cluster/recovery"
 	"github.com/ebbkv/ebb/internal/cluster/rewind"
+	"github.com/ebbkv/ebb/internal/cluster/secondary"
 	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/kv/store"
@@ -49,6 +50,7 @@ type member struct {
 	jobs        *rewind.Jobs
 	backups     *backup.Jobs
 	checks      *check.Service
+	indexes     *secondary.Service
 	recoveries  *recovery.Service
 	coordinator *txn.Coordinator
 	control     *control.Controller

@@ -4,7 +4,7 @@ package node
 func (n *Node) LendCache(bytes int64) bool {
 	m, err := n.active()
 	if err == nil {
-		m.store.LendCache(bytes)
+		m.store.Engine().Lend(bytes)
 	}
 	return err == nil
 }

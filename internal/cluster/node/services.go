@@ -17,6 +17,8 @@ type service struct {
 	// open creates the service's state. The router, the records and the store exist, and no request has arrived.
 	// It must not rely on another service, nor start a task.
 	open func(*member) error
+	// start is for a service that starts its tasks itself, and only if it needs any. It must not block.
+	start func(*member)
 	// run is the service's own task. It must return once m.ctx ends.
 	run func(*member)
 	// close runs once every service's task has returned, and before the store closes.
@@ -45,6 +47,9 @@ func (m *member) openServices() error {
 func (m *member) runServices() {
 	tasks := sched.NewGroup(m.rt)
 	for _, s := range services {
+		if s.start != nil {
+			s.start(m)
+		}
 		if s.run != nil {
 			tasks.Go(func() { s.run(m) })
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/cluster/secondary"
 )
 
 func init() {
@@ -17,6 +18,10 @@ func init() {
 
 // servePage passes a page to the store. If it names lists of transactions or a draft, it first loads those.
 func (m *member) servePage(req *pb.Request, reply func(*pb.Response)) {
+	if err := secondary.CheckLookup(req.GetPage().GetRows().GetLookup(), m.policy().GetSettings().GetIndexes()); err != nil {
+		reply(pb.Failure(err))
+		return
+	}
 	if keys.TransactionListsOf(req.GetPage()) == [2]*pb.TransactionList{} && keys.AfterRewindOf(req.GetPage()).GetFix().GetDraft() == nil {
 		m.store.Submit(req, reply)
 		return

@@ -63,7 +63,7 @@ func (s *scan) run(ctx context.Context) error {
 		s.left = 0
 	}
 	spans := s.query.Spans
-	if oldest := s.oldest(); oldest > 0 && !s.opts.Pinned && s.r.nearEdge(ctx, oldest) {
+	if oldest := s.oldest(); oldest > 0 && !s.opts.Pinned && s.r.NearEdge(ctx, oldest) {
 		s.pin, _ = s.r.Hold(ctx, "scan", spans, oldest) // without a pin, the ranges decide
 	}
 	// Most scans are one page of one range, and need neither another task nor a timestamp picked for them.
@@ -95,7 +95,7 @@ func (s *scan) run(ctx context.Context) error {
 		return err
 	}
 	if s.pin == nil && !s.opts.Pinned {
-		s.pin = s.r.holdLater("scan", s.query.Spans, s.oldest())
+		s.pin = s.r.HoldLater("scan", s.query.Spans, s.oldest())
 	}
 	if first != nil && !s.deliver(first) {
 		return nil

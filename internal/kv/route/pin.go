@@ -33,9 +33,9 @@ type window struct {
 	heard          time.Duration
 }
 
-// nearEdge reports whether at is about to leave the retention window, or has only just left it.
+// NearEdge reports whether at is about to leave the retention window, or has only just left it.
 // Any older, and the read will be refused or is under another's pin, so it need not hurry to take one.
-func (r *Router) nearEdge(ctx context.Context, at int64) bool {
+func (r *Router) NearEdge(ctx context.Context, at int64) bool {
 	w, mono := r.window.Load(), r.rt.Mono()
 	// The router's clock stands still while the client is idle, so the age is taken from the window's.
 	age := func() int64 { return max(w.now+(mono-w.heard).Microseconds(), r.clock.Now()) - at }
@@ -82,8 +82,8 @@ func (r *Router) HoldPatiently(ctx context.Context, kind string, spans []*pb.Spa
 	return p, err
 }
 
-// holdLater is Hold for a reader that will most likely have finished before it needs the pin.
-func (r *Router) holdLater(kind string, spans []*pb.Span, at int64) *Pin {
+// HoldLater is Hold for a reader that will most likely have finished before it needs the pin.
+func (r *Router) HoldLater(kind string, spans []*pb.Span, at int64) *Pin {
 	p := r.newPin(kind, spans, at)
 	p.keep(pinAfter)
 	return p

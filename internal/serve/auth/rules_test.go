@@ -181,6 +181,7 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 		request(&pb.StartRewind{Spans: spans}):                                                                       {rewind},
 		request(&pb.Erase{Spans: spans}):                                                                             {pb.Grant_ERASE},
 		request(&pb.AddFreeze{Spans: spans}):                                                                         {rewind},
+		request(&pb.AddIndex{Index: &pb.SecondaryIndex{Spans: spans}}):                                               nil,
 		request(&pb.Split{Key: key}):                                                                                 nil,
 
 		request(&pb.Txn{Then: []*pb.Write{ok, {Key: key}}}):                                                                   writers,
@@ -247,7 +248,7 @@ func TestUnboundedAndMalformedSpansAreNotWithinAPrefix(t *testing.T) {
 // This fails when an operation is added, until it has both a rule and a place here.
 func TestEveryOperationHasARule(t *testing.T) {
 	forAnyUser := []string{"hello", "lookup", "now", "get_policy", "get_preview", "drop_pin", "list_rewinds", "list_freezes", "release_freeze", "get_clocks", "find_leader", "renew", "cancel_txn", "cancel_instant",
-		"list_erasures", "list_feeds", "remove_feed", "claim_feed", "save_feed", "list_checks", "list_breaks", "clear_check", "remove_check"}
+		"list_erasures", "list_feeds", "remove_feed", "claim_feed", "save_feed", "list_checks", "list_breaks", "clear_check", "remove_check", "list_indexes", "drop_index"}
 	onKeys := map[reflect.Type]bool{reflect.TypeFor[*pb.Request_GetRewind](): true, reflect.TypeFor[*pb.Request_GetLeftKeys](): true}
 	for _, requests := range []map[*pb.Request][]pb.Grant_Right{keyed(prefixes("a/")), ofJob(1)} {
 		for req := range requests {

@@ -9,7 +9,7 @@ from typing import Any, Self, Unpack, cast
 
 from . import queries, schema
 from ._draft import Draft
-from ._encoding import binary, with_query
+from ._encoding import binary, scalar, with_query
 from ._error import EbbError, ErasedWarning, unanswered
 from ._keys import dated_key, fixed_time, new_key, using_key
 from ._nodes import Nodes, Request
@@ -23,6 +23,8 @@ TRY = 5.0
 # The same for a change to the cluster's records, and for the wait for a rewind.
 CHANGE_TRY = 10.0
 REWIND_TRY = 60.0
+# The arguments of a lookup that go as JSON.
+BOUNDS = ("at_least", "above", "at_most", "below")
 # The longest pause between two looks at a fix that runs.
 FIX_POLL = 1.0
 
@@ -119,6 +121,12 @@ class Ebb:
     def scan(self, **query: Unpack[queries.Scan]) -> Iterator[schema.Row]:
         """Yield every row in some spans, as of one time."""
         return self._list("/v1/scan", query)
+
+    def lookup(self, index: str, *equal: queries.Scalar, **query: Unpack[queries.Lookup]) -> Iterator[schema.Row]:
+        """Yield the rows with some values in an index's first columns, in its order. Bounds are on the next column."""
+        bounds = {name: scalar(value) for name, value in query.items() if name in BOUNDS and value is not None}
+        values = f"[{','.join(map(scalar, equal))}]"
+        return self._list("/v1/lookup", {**query, **bounds, "index": index, "equal": values})
 
     def count(self, **query: Unpack[queries.Rows]) -> schema.Count:
         return cast(schema.Count, self._read("/v1/count", query))
@@ -221,6 +229,16 @@ class Ebb:
 
     def remove_check(self, name: str) -> None:
         self._release("/v1/checks", name)
+
+    def add_index(self, index: schema.IndexRequest) -> None:
+        """Add a secondary index, which is built in the background. Declaring the same one again changes nothing."""
+        self._change("/v1/indexes", index)
+
+    def indexes(self) -> Iterator[schema.Index]:
+        return self._list("/v1/indexes", {})
+
+    def drop_index(self, name: str) -> None:
+        self._release("/v1/indexes", name)
 
     def pin(self, pin: schema.PinRequest) -> schema.Pin:
         return cast(schema.Pin, self._change("/v1/pins", pin))

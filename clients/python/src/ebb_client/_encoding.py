@@ -41,6 +41,11 @@ def _member(item: Mapping[str, Any], name: str) -> bytes | None:
     return b64decode(item[f"{name}_base64"]) if f"{name}_base64" in item else None
 
 
+def scalar(value: object) -> str:
+    """Return the JSON of a value in a secondary index."""
+    return str(value) if isinstance(value, Decimal) else json.dumps(value, allow_nan=False)
+
+
 def with_query(path: str, query: Mapping[str, object]) -> str:
     """Return a path with a query. A collection repeats its parameter, and None leaves it out.
 

@@ -1,6 +1,7 @@
 """The keyword arguments of listings and totals. docs/http.md explains them."""
 
-from typing import TypedDict
+from decimal import Decimal
+from typing import TypeAlias, TypedDict
 
 
 class Spans(TypedDict, total=False):
@@ -25,6 +26,16 @@ class Scan(Rows, total=False):
     reverse: bool
     keys_only: bool
     limit: int
+
+
+Scalar: TypeAlias = str | int | float | Decimal | bool | None
+
+
+class Lookup(Scan, total=False):
+    at_least: Scalar
+    above: Scalar
+    at_most: Scalar
+    below: Scalar
 
 
 class Changes(Where, total=False):
