@@ -2148,7 +2148,9 @@ type RowsQuery struct {
 	Aggregate   *Aggregate   `protobuf:"bytes,161,opt,name=aggregate,proto3" json:"aggregate,omitempty"`
 	AfterRewind *AfterRewind `protobuf:"bytes,400,opt,name=after_rewind,json=afterRewind,proto3" json:"after_rewind,omitempty"`
 	// Judges the rows in place of listing them. It takes no other option.
-	Check         *CheckQuery `protobuf:"bytes,1900,opt,name=check,proto3" json:"check,omitempty"`
+	Check *CheckQuery `protobuf:"bytes,1900,opt,name=check,proto3" json:"check,omitempty"`
+	// It takes neither count_only nor an aggregate.
+	Lookup        *IndexLookup `protobuf:"bytes,2300,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2228,6 +2230,13 @@ func (x *RowsQuery) GetAfterRewind() *AfterRewind {
 func (x *RowsQuery) GetCheck() *CheckQuery {
 	if x != nil {
 		return x.Check
+	}
+	return nil
+}
+
+func (x *RowsQuery) GetLookup() *IndexLookup {
+	if x != nil {
+		return x.Lookup
 	}
 	return nil
 }
@@ -3480,6 +3489,7 @@ type PageResult struct {
 	FixUnchanged uint64    `protobuf:"varint,1101,opt,name=fix_unchanged,json=fixUnchanged,proto3" json:"fix_unchanged,omitempty"`
 	// For a CheckQuery, unless it found nothing. count is then how many versions or rows were judged.
 	Findings      *CheckFindings `protobuf:"bytes,1900,opt,name=findings,proto3" json:"findings,omitempty"`
+	Lookup        *LookupPage    `protobuf:"bytes,2300,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	KeyChanges    []*KeyChange   `protobuf:"bytes,1102,rep,name=key_changes,json=keyChanges,proto3" json:"key_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3742,6 +3752,13 @@ func (x *PageResult) GetFixUnchanged() uint64 {
 func (x *PageResult) GetFindings() *CheckFindings {
 	if x != nil {
 		return x.Findings
+	}
+	return nil
+}
+
+func (x *PageResult) GetLookup() *LookupPage {
+	if x != nil {
+		return x.Lookup
 	}
 	return nil
 }
@@ -4861,7 +4878,7 @@ const file_data_proto_rawDesc = "" +
 	"\twrites_in\x18\xa0\x01 \x01(\v2\x15.ebb.v1.WritesInQueryH\x00R\bwritesIn\x124\n" +
 	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversions\x12%\n" +
 	"\x03fix\x18\xcc\b \x01(\v2\x10.ebb.v1.FixQueryH\x00R\x03fixB\a\n" +
-	"\x05query\"\x8e\x02\n" +
+	"\x05query\"\xbc\x02\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x02 \x01(\bR\bkeysOnly\x12\x1d\n" +
@@ -4870,7 +4887,8 @@ const file_data_proto_rawDesc = "" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
 	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\x12)\n" +
-	"\x05check\x18\xec\x0e \x01(\v2\x12.ebb.v1.CheckQueryR\x05check\"O\n" +
+	"\x05check\x18\xec\x0e \x01(\v2\x12.ebb.v1.CheckQueryR\x05check\x12,\n" +
+	"\x06lookup\x18\xfc\x11 \x01(\v2\x13.ebb.v1.IndexLookupR\x06lookup\"O\n" +
 	"\fHistoryQuery\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12#\n" +
 	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\xd8\x01\n" +
@@ -4990,7 +5008,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
-	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xbc\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xe9\n" +
 	"\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
@@ -5027,7 +5045,8 @@ const file_data_proto_rawDesc = "" +
 	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\x12*\n" +
 	"\bfix_keys\x18\xcc\b \x03(\v2\x0e.ebb.v1.FixKeyR\afixKeys\x12$\n" +
 	"\rfix_unchanged\x18\xcd\b \x01(\x04R\ffixUnchanged\x122\n" +
-	"\bfindings\x18\xec\x0e \x01(\v2\x15.ebb.v1.CheckFindingsR\bfindings\x123\n" +
+	"\bfindings\x18\xec\x0e \x01(\v2\x15.ebb.v1.CheckFindingsR\bfindings\x12+\n" +
+	"\x06lookup\x18\xfc\x11 \x01(\v2\x12.ebb.v1.LookupPageR\x06lookup\x123\n" +
 	"\vkey_changes\x18\xce\b \x03(\v2\x11.ebb.v1.KeyChangeR\n" +
 	"keyChanges\"\x98\x03\n" +
 	"\x06Change\x12\x10\n" +
@@ -5224,19 +5243,21 @@ var file_data_proto_goTypes = []any{
 	(*FixQuery)(nil),          // 51: ebb.v1.FixQuery
 	(*Aggregate)(nil),         // 52: ebb.v1.Aggregate
 	(*CheckQuery)(nil),        // 53: ebb.v1.CheckQuery
-	(*Rule)(nil),              // 54: ebb.v1.Rule
-	(*Exceptions)(nil),        // 55: ebb.v1.Exceptions
-	(*Filter)(nil),            // 56: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 57: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 58: ebb.v1.Unjudged
-	(*LoweredNumber)(nil),     // 59: ebb.v1.LoweredNumber
-	(*VersionsResult)(nil),    // 60: ebb.v1.VersionsResult
-	(*FixKey)(nil),            // 61: ebb.v1.FixKey
-	(*CheckFindings)(nil),     // 62: ebb.v1.CheckFindings
-	(*KeyChange)(nil),         // 63: ebb.v1.KeyChange
-	(*FixConflict)(nil),       // 64: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 65: ebb.v1.TransactionList
-	(*Fix)(nil),               // 66: ebb.v1.Fix
+	(*IndexLookup)(nil),       // 54: ebb.v1.IndexLookup
+	(*Rule)(nil),              // 55: ebb.v1.Rule
+	(*Exceptions)(nil),        // 56: ebb.v1.Exceptions
+	(*Filter)(nil),            // 57: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 58: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 59: ebb.v1.Unjudged
+	(*LoweredNumber)(nil),     // 60: ebb.v1.LoweredNumber
+	(*VersionsResult)(nil),    // 61: ebb.v1.VersionsResult
+	(*FixKey)(nil),            // 62: ebb.v1.FixKey
+	(*CheckFindings)(nil),     // 63: ebb.v1.CheckFindings
+	(*LookupPage)(nil),        // 64: ebb.v1.LookupPage
+	(*KeyChange)(nil),         // 65: ebb.v1.KeyChange
+	(*FixConflict)(nil),       // 66: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 67: ebb.v1.TransactionList
+	(*Fix)(nil),               // 68: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5273,61 +5294,63 @@ var file_data_proto_depIdxs = []int32{
 	52, // 31: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
 	44, // 32: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
 	53, // 33: ebb.v1.RowsQuery.check:type_name -> ebb.v1.CheckQuery
-	52, // 34: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 35: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	54, // 36: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	55, // 37: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
-	28, // 38: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
-	4,  // 39: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	46, // 40: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
-	44, // 41: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	56, // 42: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	56, // 43: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	54, // 44: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	12, // 45: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	37, // 46: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	41, // 47: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	43, // 48: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	38, // 49: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	34, // 50: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	33, // 51: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	57, // 52: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	58, // 53: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	40, // 54: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	59, // 55: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
-	60, // 56: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	47, // 57: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	6,  // 58: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	6,  // 59: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
-	61, // 60: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
-	62, // 61: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
-	63, // 62: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
-	12, // 63: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 64: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 65: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 66: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	64, // 67: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 68: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 69: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 70: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 71: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 72: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 73: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 74: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	54, // 75: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	65, // 76: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	66, // 77: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	17, // 78: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
-	16, // 79: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 80: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 81: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 82: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 83: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	54, // 34: ebb.v1.RowsQuery.lookup:type_name -> ebb.v1.IndexLookup
+	52, // 35: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	44, // 36: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	55, // 37: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	56, // 38: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	28, // 39: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
+	4,  // 40: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
+	46, // 41: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
+	44, // 42: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	57, // 43: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	57, // 44: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	55, // 45: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	12, // 46: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	37, // 47: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	41, // 48: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	43, // 49: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	38, // 50: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	34, // 51: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	33, // 52: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	58, // 53: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	59, // 54: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	40, // 55: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	60, // 56: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	61, // 57: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	47, // 58: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	6,  // 59: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	6,  // 60: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	62, // 61: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
+	63, // 62: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
+	64, // 63: ebb.v1.PageResult.lookup:type_name -> ebb.v1.LookupPage
+	65, // 64: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
+	12, // 65: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 66: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 67: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 68: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	66, // 69: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 70: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 71: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 72: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	42, // 73: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	37, // 74: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	39, // 75: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 76: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	55, // 77: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	67, // 78: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	68, // 79: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	17, // 80: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
+	16, // 81: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	47, // 82: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 83: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 84: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 85: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	86, // [86:86] is the sub-list for method output_type
+	86, // [86:86] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

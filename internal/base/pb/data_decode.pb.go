@@ -536,6 +536,8 @@ func (m *RowsQuery) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.AfterRewind).decode(d.delimited(), borrow))
 		case 1900:
 			d.check(orNew(&m.Check).decode(d.delimited(), borrow))
+		case 2300:
+			d.check(orNew(&m.Lookup).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -948,6 +950,8 @@ func (m *PageResult) decode(data []byte, borrow bool) error {
 			m.FixUnchanged = d.varint()
 		case 1900:
 			d.check(orNew(&m.Findings).decode(d.delimited(), borrow))
+		case 2300:
+			d.check(orNew(&m.Lookup).decode(d.delimited(), borrow))
 		case 1102:
 			d.check(appendNew(&m.KeyChanges).decode(d.delimited(), borrow))
 		default:

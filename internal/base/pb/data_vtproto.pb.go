@@ -639,6 +639,7 @@ func (m *RowsQuery) CloneVT() *RowsQuery {
 	r.Aggregate = m.Aggregate.CloneVT()
 	r.AfterRewind = m.AfterRewind.CloneVT()
 	r.Check = m.Check.CloneVT()
+	r.Lookup = m.Lookup.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -994,6 +995,7 @@ func (m *PageResult) CloneVT() *PageResult {
 	r.UncheckedTransactions = m.UncheckedTransactions
 	r.FixUnchanged = m.FixUnchanged
 	r.Findings = m.Findings.CloneVT()
+	r.Lookup = m.Lookup.CloneVT()
 	if rhs := m.Resume; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3101,6 +3103,20 @@ func (m *RowsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lookup != nil {
+		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Check != nil {
 		size, err := m.Check.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4373,6 +4389,20 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Lookup != nil {
+		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Findings != nil {
 		size, err := m.Findings.MarshalToSizedBufferVT(dAtA[:i])
@@ -6338,6 +6368,10 @@ func (m *RowsQuery) SizeVT() (n int) {
 		l = m.Check.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Lookup != nil {
+		l = m.Lookup.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6919,6 +6953,10 @@ func (m *PageResult) SizeVT() (n int) {
 	if m.Findings != nil {
 		l = m.Findings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Lookup != nil {
+		l = m.Lookup.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -197,6 +197,10 @@ type Request struct {
 	//	*Request_ListChecks
 	//	*Request_ListBreaks
 	//	*Request_RunCheck
+	//	*Request_AddIndex
+	//	*Request_DropIndex
+	//	*Request_ListIndexes
+	//	*Request_GetPostings
 	//	*Request_GetClocks
 	//	*Request_StepClock
 	//	*Request_ReplaceKeepers
@@ -1045,6 +1049,42 @@ func (x *Request) GetRunCheck() *RunCheck {
 	return nil
 }
 
+func (x *Request) GetAddIndex() *AddIndex {
+	if x != nil {
+		if x, ok := x.Op.(*Request_AddIndex); ok {
+			return x.AddIndex
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetDropIndex() *DropIndex {
+	if x != nil {
+		if x, ok := x.Op.(*Request_DropIndex); ok {
+			return x.DropIndex
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetListIndexes() *ListIndexes {
+	if x != nil {
+		if x, ok := x.Op.(*Request_ListIndexes); ok {
+			return x.ListIndexes
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetPostings() *GetPostings {
+	if x != nil {
+		if x, ok := x.Op.(*Request_GetPostings); ok {
+			return x.GetPostings
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetClocks() *GetClocks {
 	if x != nil {
 		if x, ok := x.Op.(*Request_GetClocks); ok {
@@ -1577,6 +1617,22 @@ type Request_RunCheck struct {
 	RunCheck *RunCheck `protobuf:"bytes,1905,opt,name=run_check,json=runCheck,proto3,oneof"`
 }
 
+type Request_AddIndex struct {
+	AddIndex *AddIndex `protobuf:"bytes,2300,opt,name=add_index,json=addIndex,proto3,oneof"`
+}
+
+type Request_DropIndex struct {
+	DropIndex *DropIndex `protobuf:"bytes,2301,opt,name=drop_index,json=dropIndex,proto3,oneof"`
+}
+
+type Request_ListIndexes struct {
+	ListIndexes *ListIndexes `protobuf:"bytes,2302,opt,name=list_indexes,json=listIndexes,proto3,oneof"`
+}
+
+type Request_GetPostings struct {
+	GetPostings *GetPostings `protobuf:"bytes,2303,opt,name=get_postings,json=getPostings,proto3,oneof"`
+}
+
 type Request_GetClocks struct {
 	GetClocks *GetClocks `protobuf:"bytes,90,opt,name=get_clocks,json=getClocks,proto3,oneof"`
 }
@@ -1829,6 +1885,14 @@ func (*Request_ListBreaks) isRequest_Op() {}
 
 func (*Request_RunCheck) isRequest_Op() {}
 
+func (*Request_AddIndex) isRequest_Op() {}
+
+func (*Request_DropIndex) isRequest_Op() {}
+
+func (*Request_ListIndexes) isRequest_Op() {}
+
+func (*Request_GetPostings) isRequest_Op() {}
+
 func (*Request_GetClocks) isRequest_Op() {}
 
 func (*Request_StepClock) isRequest_Op() {}
@@ -1948,6 +2012,7 @@ type Response struct {
 	//	*Response_Freezes
 	//	*Response_Feeds
 	//	*Response_Checks
+	//	*Response_Indexes
 	//	*Response_Breaks
 	//	*Response_Erasures
 	//	*Response_AuditEntries
@@ -2418,6 +2483,15 @@ func (x *Response) GetChecks() *CheckList {
 	return nil
 }
 
+func (x *Response) GetIndexes() *IndexList {
+	if x != nil {
+		if x, ok := x.Result.(*Response_Indexes); ok {
+			return x.Indexes
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetBreaks() *BreakList {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Breaks); ok {
@@ -2713,6 +2787,10 @@ type Response_Checks struct {
 	Checks *CheckList `protobuf:"bytes,1900,opt,name=checks,proto3,oneof"`
 }
 
+type Response_Indexes struct {
+	Indexes *IndexList `protobuf:"bytes,2300,opt,name=indexes,proto3,oneof"`
+}
+
 type Response_Breaks struct {
 	Breaks *BreakList `protobuf:"bytes,1904,opt,name=breaks,proto3,oneof"`
 }
@@ -2848,6 +2926,8 @@ func (*Response_Freezes) isResponse_Result() {}
 func (*Response_Feeds) isResponse_Result() {}
 
 func (*Response_Checks) isResponse_Result() {}
+
+func (*Response_Indexes) isResponse_Result() {}
 
 func (*Response_Breaks) isResponse_Result() {}
 
@@ -3185,11 +3265,11 @@ const file_service_proto_rawDesc = "" +
 	"\n" +
 	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x14backup_history.proto\x1a\x11backup_hold.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\x0efix_work.proto\x1a\ffreeze.proto\x1a\n" +
-	"gaps.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
+	"gaps.proto\x1a\rindexes.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x8f,\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xec-\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3301,7 +3381,12 @@ const file_service_proto_rawDesc = "" +
 	"listChecks\x126\n" +
 	"\vlist_breaks\x18\xf0\x0e \x01(\v2\x12.ebb.v1.ListBreaksH\x00R\n" +
 	"listBreaks\x120\n" +
-	"\trun_check\x18\xf1\x0e \x01(\v2\x10.ebb.v1.RunCheckH\x00R\brunCheck\x122\n" +
+	"\trun_check\x18\xf1\x0e \x01(\v2\x10.ebb.v1.RunCheckH\x00R\brunCheck\x120\n" +
+	"\tadd_index\x18\xfc\x11 \x01(\v2\x10.ebb.v1.AddIndexH\x00R\baddIndex\x123\n" +
+	"\n" +
+	"drop_index\x18\xfd\x11 \x01(\v2\x11.ebb.v1.DropIndexH\x00R\tdropIndex\x129\n" +
+	"\flist_indexes\x18\xfe\x11 \x01(\v2\x13.ebb.v1.ListIndexesH\x00R\vlistIndexes\x129\n" +
+	"\fget_postings\x18\xff\x11 \x01(\v2\x13.ebb.v1.GetPostingsH\x00R\vgetPostings\x122\n" +
 	"\n" +
 	"get_clocks\x18Z \x01(\v2\x11.ebb.v1.GetClocksH\x00R\tgetClocks\x122\n" +
 	"\n" +
@@ -3337,7 +3422,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x98\x17\n" +
+	"\x02opJ\x04\b]\x10^\"\xc8\x17\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3392,7 +3477,8 @@ const file_service_proto_rawDesc = "" +
 	"\x04user\x18= \x01(\v2\f.ebb.v1.UserH\x00R\x04user\x12.\n" +
 	"\afreezes\x18F \x01(\v2\x12.ebb.v1.FreezeListH\x00R\afreezes\x12)\n" +
 	"\x05feeds\x18\xc8\x01 \x01(\v2\x10.ebb.v1.FeedListH\x00R\x05feeds\x12,\n" +
-	"\x06checks\x18\xec\x0e \x01(\v2\x11.ebb.v1.CheckListH\x00R\x06checks\x12,\n" +
+	"\x06checks\x18\xec\x0e \x01(\v2\x11.ebb.v1.CheckListH\x00R\x06checks\x12.\n" +
+	"\aindexes\x18\xfc\x11 \x01(\v2\x11.ebb.v1.IndexListH\x00R\aindexes\x12,\n" +
 	"\x06breaks\x18\xf0\x0e \x01(\v2\x11.ebb.v1.BreakListH\x00R\x06breaks\x122\n" +
 	"\berasures\x18\x88\x04 \x01(\v2\x13.ebb.v1.ErasureListH\x00R\berasures\x12<\n" +
 	"\raudit_entries\x18\xa8\x04 \x01(\v2\x14.ebb.v1.AuditEntriesH\x00R\fauditEntries\x12(\n" +
@@ -3528,82 +3614,87 @@ var file_service_proto_goTypes = []any{
 	(*ListChecks)(nil),            // 74: ebb.v1.ListChecks
 	(*ListBreaks)(nil),            // 75: ebb.v1.ListBreaks
 	(*RunCheck)(nil),              // 76: ebb.v1.RunCheck
-	(*GetClocks)(nil),             // 77: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 78: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 79: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 80: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 81: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 82: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 83: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 84: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 85: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 86: ebb.v1.Restore
-	(*FindBackup)(nil),            // 87: ebb.v1.FindBackup
-	(*ReadBackup)(nil),            // 88: ebb.v1.ReadBackup
-	(*RecordRestore)(nil),         // 89: ebb.v1.RecordRestore
-	(*GetLiveRestore)(nil),        // 90: ebb.v1.GetLiveRestore
-	(*ReleaseBackups)(nil),        // 91: ebb.v1.ReleaseBackups
-	(*ListBackupFiles)(nil),       // 92: ebb.v1.ListBackupFiles
-	(*SearchBackup)(nil),          // 93: ebb.v1.SearchBackup
-	(*Erase)(nil),                 // 94: ebb.v1.Erase
-	(*ListErasures)(nil),          // 95: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 96: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 97: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 98: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 99: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 100: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 101: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 102: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 103: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 104: ebb.v1.Error
-	(*Permit)(nil),                // 105: ebb.v1.Permit
-	(*Span)(nil),                  // 106: ebb.v1.Span
-	(*GetResult)(nil),             // 107: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 108: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 109: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 110: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 111: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 112: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 113: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 114: ebb.v1.LookupResult
-	(*Policy)(nil),                // 115: ebb.v1.Policy
-	(*Pin)(nil),                   // 116: ebb.v1.Pin
-	(*Status)(nil),                // 117: ebb.v1.Status
-	(*NodeStatus)(nil),            // 118: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 119: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 120: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 121: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 122: ebb.v1.ControlResult
-	(*Job)(nil),                   // 123: ebb.v1.Job
-	(*JobList)(nil),               // 124: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 125: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 126: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 127: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 128: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 129: ebb.v1.SliceCount
-	(*StoredDraft)(nil),           // 130: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 131: ebb.v1.FixResult
-	(*UserList)(nil),              // 132: ebb.v1.UserList
-	(*User)(nil),                  // 133: ebb.v1.User
-	(*FreezeList)(nil),            // 134: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 135: ebb.v1.FeedList
-	(*CheckList)(nil),             // 136: ebb.v1.CheckList
-	(*BreakList)(nil),             // 137: ebb.v1.BreakList
-	(*ErasureList)(nil),           // 138: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 139: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 140: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 141: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 142: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 143: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 144: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 145: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 146: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 147: ebb.v1.LiveRestore
-	(*BackupParts)(nil),           // 148: ebb.v1.BackupParts
-	(*BackupFindings)(nil),        // 149: ebb.v1.BackupFindings
-	(*Recoveries)(nil),            // 150: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 151: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 152: ebb.v1.Written
+	(*AddIndex)(nil),              // 77: ebb.v1.AddIndex
+	(*DropIndex)(nil),             // 78: ebb.v1.DropIndex
+	(*ListIndexes)(nil),           // 79: ebb.v1.ListIndexes
+	(*GetPostings)(nil),           // 80: ebb.v1.GetPostings
+	(*GetClocks)(nil),             // 81: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 82: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 83: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 84: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 85: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 86: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 87: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 88: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 89: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 90: ebb.v1.Restore
+	(*FindBackup)(nil),            // 91: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 92: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 93: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 94: ebb.v1.GetLiveRestore
+	(*ReleaseBackups)(nil),        // 95: ebb.v1.ReleaseBackups
+	(*ListBackupFiles)(nil),       // 96: ebb.v1.ListBackupFiles
+	(*SearchBackup)(nil),          // 97: ebb.v1.SearchBackup
+	(*Erase)(nil),                 // 98: ebb.v1.Erase
+	(*ListErasures)(nil),          // 99: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 100: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 101: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 102: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 103: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 104: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 105: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 106: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 107: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 108: ebb.v1.Error
+	(*Permit)(nil),                // 109: ebb.v1.Permit
+	(*Span)(nil),                  // 110: ebb.v1.Span
+	(*GetResult)(nil),             // 111: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 112: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 113: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 114: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 115: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 116: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 117: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 118: ebb.v1.LookupResult
+	(*Policy)(nil),                // 119: ebb.v1.Policy
+	(*Pin)(nil),                   // 120: ebb.v1.Pin
+	(*Status)(nil),                // 121: ebb.v1.Status
+	(*NodeStatus)(nil),            // 122: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 123: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 124: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 125: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 126: ebb.v1.ControlResult
+	(*Job)(nil),                   // 127: ebb.v1.Job
+	(*JobList)(nil),               // 128: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 129: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 130: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 131: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 132: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 133: ebb.v1.SliceCount
+	(*StoredDraft)(nil),           // 134: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 135: ebb.v1.FixResult
+	(*UserList)(nil),              // 136: ebb.v1.UserList
+	(*User)(nil),                  // 137: ebb.v1.User
+	(*FreezeList)(nil),            // 138: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 139: ebb.v1.FeedList
+	(*CheckList)(nil),             // 140: ebb.v1.CheckList
+	(*IndexList)(nil),             // 141: ebb.v1.IndexList
+	(*BreakList)(nil),             // 142: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 143: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 144: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 145: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 146: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 147: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 148: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 149: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 150: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 151: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 152: ebb.v1.LiveRestore
+	(*BackupParts)(nil),           // 153: ebb.v1.BackupParts
+	(*BackupFindings)(nil),        // 154: ebb.v1.BackupFindings
+	(*Recoveries)(nil),            // 155: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 156: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 157: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3679,93 +3770,98 @@ var file_service_proto_depIdxs = []int32{
 	74,  // 70: ebb.v1.Request.list_checks:type_name -> ebb.v1.ListChecks
 	75,  // 71: ebb.v1.Request.list_breaks:type_name -> ebb.v1.ListBreaks
 	76,  // 72: ebb.v1.Request.run_check:type_name -> ebb.v1.RunCheck
-	77,  // 73: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	78,  // 74: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	79,  // 75: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	80,  // 76: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	81,  // 77: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	82,  // 78: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	83,  // 79: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	84,  // 80: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	85,  // 81: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	86,  // 82: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	87,  // 83: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
-	88,  // 84: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
-	89,  // 85: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
-	90,  // 86: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	91,  // 87: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
-	92,  // 88: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
-	93,  // 89: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
-	94,  // 90: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	95,  // 91: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	96,  // 92: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	97,  // 93: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	98,  // 94: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	99,  // 95: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	100, // 96: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	101, // 97: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	102, // 98: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	103, // 99: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	104, // 100: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	105, // 101: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	106, // 102: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	107, // 103: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	108, // 104: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	109, // 105: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	110, // 106: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	111, // 107: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	112, // 108: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 109: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	113, // 110: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	114, // 111: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	115, // 112: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	116, // 113: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	117, // 114: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	118, // 115: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	119, // 116: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	120, // 117: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	121, // 118: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	122, // 119: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	123, // 120: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	124, // 121: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	125, // 122: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	126, // 123: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	127, // 124: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	128, // 125: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	129, // 126: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	130, // 127: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	131, // 128: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	132, // 129: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	133, // 130: ebb.v1.Response.user:type_name -> ebb.v1.User
-	134, // 131: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	135, // 132: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	136, // 133: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
-	137, // 134: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
-	138, // 135: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	99,  // 136: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	139, // 137: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	140, // 138: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	141, // 139: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	142, // 140: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	143, // 141: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	144, // 142: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	145, // 143: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	146, // 144: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	147, // 145: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	148, // 146: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
-	149, // 147: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
-	150, // 148: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	151, // 149: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	152, // 150: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 151: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	109, // 152: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	106, // 153: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 154: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	155, // [155:155] is the sub-list for method output_type
-	155, // [155:155] is the sub-list for method input_type
-	155, // [155:155] is the sub-list for extension type_name
-	155, // [155:155] is the sub-list for extension extendee
-	0,   // [0:155] is the sub-list for field type_name
+	77,  // 73: ebb.v1.Request.add_index:type_name -> ebb.v1.AddIndex
+	78,  // 74: ebb.v1.Request.drop_index:type_name -> ebb.v1.DropIndex
+	79,  // 75: ebb.v1.Request.list_indexes:type_name -> ebb.v1.ListIndexes
+	80,  // 76: ebb.v1.Request.get_postings:type_name -> ebb.v1.GetPostings
+	81,  // 77: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	82,  // 78: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	83,  // 79: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	84,  // 80: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	85,  // 81: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	86,  // 82: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	87,  // 83: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	88,  // 84: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	89,  // 85: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	90,  // 86: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	91,  // 87: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	92,  // 88: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	93,  // 89: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	94,  // 90: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	95,  // 91: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
+	96,  // 92: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
+	97,  // 93: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
+	98,  // 94: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	99,  // 95: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	100, // 96: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	101, // 97: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	102, // 98: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	103, // 99: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	104, // 100: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	105, // 101: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	106, // 102: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	107, // 103: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	108, // 104: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	109, // 105: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	110, // 106: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	111, // 107: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	112, // 108: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	113, // 109: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	114, // 110: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	115, // 111: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	116, // 112: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 113: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	117, // 114: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	118, // 115: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	119, // 116: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	120, // 117: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	121, // 118: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	122, // 119: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	123, // 120: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	124, // 121: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	125, // 122: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	126, // 123: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	127, // 124: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	128, // 125: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	129, // 126: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	130, // 127: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	131, // 128: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	132, // 129: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	133, // 130: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	134, // 131: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	135, // 132: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	136, // 133: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	137, // 134: ebb.v1.Response.user:type_name -> ebb.v1.User
+	138, // 135: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	139, // 136: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	140, // 137: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	141, // 138: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
+	142, // 139: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	143, // 140: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	103, // 141: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	144, // 142: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	145, // 143: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	146, // 144: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	147, // 145: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	148, // 146: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	149, // 147: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	150, // 148: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	151, // 149: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	152, // 150: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	153, // 151: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
+	154, // 152: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
+	155, // 153: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	156, // 154: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	157, // 155: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 156: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	113, // 157: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	110, // 158: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 159: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	160, // [160:160] is the sub-list for method output_type
+	160, // [160:160] is the sub-list for method input_type
+	160, // [160:160] is the sub-list for extension type_name
+	160, // [160:160] is the sub-list for extension extendee
+	0,   // [0:160] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3789,6 +3885,7 @@ func file_service_proto_init() {
 	file_fix_work_proto_init()
 	file_freeze_proto_init()
 	file_gaps_proto_init()
+	file_indexes_proto_init()
 	file_live_restore_proto_init()
 	file_maintenance_proto_init()
 	file_previews_proto_init()
@@ -3872,6 +3969,10 @@ func file_service_proto_init() {
 		(*Request_ListChecks)(nil),
 		(*Request_ListBreaks)(nil),
 		(*Request_RunCheck)(nil),
+		(*Request_AddIndex)(nil),
+		(*Request_DropIndex)(nil),
+		(*Request_ListIndexes)(nil),
+		(*Request_GetPostings)(nil),
 		(*Request_GetClocks)(nil),
 		(*Request_StepClock)(nil),
 		(*Request_ReplaceKeepers)(nil),
@@ -3935,6 +4036,7 @@ func file_service_proto_init() {
 		(*Response_Freezes)(nil),
 		(*Response_Feeds)(nil),
 		(*Response_Checks)(nil),
+		(*Response_Indexes)(nil),
 		(*Response_Breaks)(nil),
 		(*Response_Erasures)(nil),
 		(*Response_AuditEntries)(nil),

@@ -565,6 +565,34 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.RunCheck).decode(d.delimited(), borrow))
+		case 2300:
+			v, ok := m.Op.(*Request_AddIndex)
+			if !ok {
+				v = new(Request_AddIndex)
+				m.Op = v
+			}
+			d.check(orNew(&v.AddIndex).decode(d.delimited(), borrow))
+		case 2301:
+			v, ok := m.Op.(*Request_DropIndex)
+			if !ok {
+				v = new(Request_DropIndex)
+				m.Op = v
+			}
+			d.check(orNew(&v.DropIndex).decode(d.delimited(), borrow))
+		case 2302:
+			v, ok := m.Op.(*Request_ListIndexes)
+			if !ok {
+				v = new(Request_ListIndexes)
+				m.Op = v
+			}
+			d.check(orNew(&v.ListIndexes).decode(d.delimited(), borrow))
+		case 2303:
+			v, ok := m.Op.(*Request_GetPostings)
+			if !ok {
+				v = new(Request_GetPostings)
+				m.Op = v
+			}
+			d.check(orNew(&v.GetPostings).decode(d.delimited(), borrow))
 		case 90:
 			v, ok := m.Op.(*Request_GetClocks)
 			if !ok {
@@ -1022,6 +1050,13 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.Checks).decode(d.delimited(), borrow))
+		case 2300:
+			v, ok := m.Result.(*Response_Indexes)
+			if !ok {
+				v = new(Response_Indexes)
+				m.Result = v
+			}
+			d.check(orNew(&v.Indexes).decode(d.delimited(), borrow))
 		case 1904:
 			v, ok := m.Result.(*Response_Breaks)
 			if !ok {

@@ -719,6 +719,42 @@ func (m *Request_RunCheck) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_AddIndex) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_AddIndex)(nil)
+	}
+	r := new(Request_AddIndex)
+	r.AddIndex = m.AddIndex.CloneVT()
+	return r
+}
+
+func (m *Request_DropIndex) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_DropIndex)(nil)
+	}
+	r := new(Request_DropIndex)
+	r.DropIndex = m.DropIndex.CloneVT()
+	return r
+}
+
+func (m *Request_ListIndexes) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_ListIndexes)(nil)
+	}
+	r := new(Request_ListIndexes)
+	r.ListIndexes = m.ListIndexes.CloneVT()
+	return r
+}
+
+func (m *Request_GetPostings) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_GetPostings)(nil)
+	}
+	r := new(Request_GetPostings)
+	r.GetPostings = m.GetPostings.CloneVT()
+	return r
+}
+
 func (m *Request_GetClocks) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_GetClocks)(nil)
@@ -1309,6 +1345,15 @@ func (m *Response_Checks) CloneVT() isResponse_Result {
 	}
 	r := new(Response_Checks)
 	r.Checks = m.Checks.CloneVT()
+	return r
+}
+
+func (m *Response_Indexes) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_Indexes)(nil)
+	}
+	r := new(Response_Indexes)
+	r.Indexes = m.Indexes.CloneVT()
 	return r
 }
 
@@ -3878,6 +3923,98 @@ func (m *Request_RunCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_AddIndex) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_AddIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AddIndex != nil {
+		size, err := m.AddIndex.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_DropIndex) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_DropIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.DropIndex != nil {
+		size, err := m.DropIndex.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_ListIndexes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ListIndexes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ListIndexes != nil {
+		size, err := m.ListIndexes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_GetPostings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_GetPostings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetPostings != nil {
+		size, err := m.GetPostings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5100,6 +5237,29 @@ func (m *Response_Breaks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x77
 		i--
 		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_Indexes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_Indexes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Indexes != nil {
+		size, err := m.Indexes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8f
+		i--
+		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6638,6 +6798,54 @@ func (m *Request_RunCheck) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_AddIndex) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AddIndex != nil {
+		l = m.AddIndex.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_DropIndex) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.DropIndex != nil {
+		l = m.DropIndex.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ListIndexes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ListIndexes != nil {
+		l = m.ListIndexes.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_GetPostings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetPostings != nil {
+		l = m.GetPostings.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7305,6 +7513,18 @@ func (m *Response_Breaks) SizeVT() (n int) {
 	if m.Breaks != nil {
 		l = m.Breaks.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_Indexes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Indexes != nil {
+		l = m.Indexes.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }
