@@ -24,7 +24,7 @@ const (
 	Compaction
 	// Maintenance is settling, collection and rebuilding the index of changes.
 	Maintenance
-	// Settling is what the further workers of maintenance do after a rewind. It never has a debt, so it only takes what requests can spare.
+	// Settling is what the further workers of maintenance do after a rewind, and the building of secondary indexes. It never has a debt, so it only takes what requests can spare.
 	Settling
 	// Write is any other write. It waits only while some class has a debt over 1.
 	Write

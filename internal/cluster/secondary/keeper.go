@@ -50,7 +50,7 @@ func (s *Service) Close() {
 // keep has the node's postings be as they should, until ctx ends.
 func (s *Service) keep(ctx context.Context) {
 	for ctx.Err() == nil {
-		k := keeper{Service: s, ctx: ctx, declarations: s.declared(), work: s.Budget.Begin(budget.Maintenance)}
+		k := keeper{Service: s, ctx: ctx, declarations: s.declared(), work: s.Budget.Begin(budget.Settling)}
 		err := k.round()
 		if k.work.End(); err != nil && ctx.Err() == nil {
 			s.Logger.Warn("building an index", "error", err)

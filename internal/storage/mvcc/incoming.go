@@ -228,9 +228,9 @@ func (in *Incoming) Abort() {
 func (in *Incoming) Prepare() (ingests bool, err error) {
 	if in.err == nil && (len(in.paths) > 0 || in.cramped) && !in.prepared {
 		// Tables bypass the memtable, so earlier batches must reach the disk first, and so must the end of the dead spans.
+		in.engine.postings.expect(in)
 		b := in.engine.NewBatch()
 		b.replace(in.space, in.span)
-		in.engine.postings.expect(in)
 		if in.prepared, in.err = true, cmp.Or(b.Commit(), in.finishTables()); in.err == nil {
 			in.err = in.engine.Flush()
 		}
