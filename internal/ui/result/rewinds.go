@@ -114,7 +114,7 @@ type Preview struct {
 	Earlier            uint64          `json:"earlier" doc:"The chosen writes that came at or before the time to go back to, and so would stay."`
 	Unmatched          []Span          `json:"unmatched" doc:"The spans that hold nothing."`
 	CountersUndeclared bool            `json:"counters_undeclared" doc:"It would be refused until the cluster declares its counters, or not_counters covers all that it changes."`
-	LoweredNumbers     []LoweredNumber `json:"lowered_numbers" doc:"The left numbers for which it would be refused, the first 1,000. Raise each to what it was."`
+	LoweredNumbers     []LoweredNumber `json:"lowered_numbers" doc:"The left numbers for which it would be refused, the first 1,000. Add was - now to each, even if that is 0: a deleted counter has kept its number."`
 }
 
 // LoweredNumber is one that a rewind leaves, and that the damage has deleted or lowered.
