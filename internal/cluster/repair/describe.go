@@ -99,18 +99,30 @@ func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 }
 
 func (p *Plan) correctedSummary(ctx context.Context) (*pb.Summary, error) {
+	var mu sync.Mutex
 	var sum rows.Sum
 	sum.AddSummary(p.summary.Summary())
 	_, excepted := p.atlases()
 	unforeseen := newAtlas(p.nodesOf(p.parts, unheldWrites, p.exceptions))
-	err := p.askAll(ctx, unforeseen.stretches(p.Spans, math.MaxInt), func(_ int, stretch *pb.Span) *pb.PlanQuery {
-		q := p.ask(excepted.within(stretch), unforeseen.within(stretch))
-		q.Summary, q.Correction = true, true
-		return q
-	}, func(page *pb.PageResult) error {
-		sum.AddSummary(page.Summary)
-		return nil
-	})
+	spans := keys.Normalize(slices.Concat(unforeseen.stretches(p.Spans, math.MaxInt)...))
+	if len(spans) == 0 {
+		return sum.Summary(), nil
+	}
+	meterOf(ctx).begin(pb.Progress_SUMMING, 0)
+	err := pass{
+		Plan: p, at: p.At(), meter: meterOf(ctx), step: pb.Progress_SUMMING,
+		query: func(rest []*pb.Span, _ *pb.PageResult) *pb.Page {
+			q := p.ask(excepted.withinAll(rest), unforeseen.withinAll(rest))
+			q.Summary, q.Correction = true, true
+			return &pb.Page{Query: &pb.Page_Plan{Plan: q}}
+		},
+		take: func(_ *pb.Span, page *pb.PageResult) error {
+			mu.Lock()
+			defer mu.Unlock()
+			sum.AddSummary(page.Summary)
+			return nil
+		},
+	}.all(route.Evenly(ctx), spans)
 	return sum.Summary(), err
 }
 

@@ -114,6 +114,13 @@ func (a *atlas[T]) within(span *pb.Span) (found []T) {
 	return found
 }
 
+func (a *atlas[T]) withinAll(spans []*pb.Span) (found []T) {
+	for _, span := range spans {
+		found = append(found, a.within(span)...)
+	}
+	return found
+}
+
 // stretch returns a part's share of some spans. Parts overlap in a key whose chain fills several pages, which goes to the first.
 func (a *atlas[T]) stretch(i int, spans []*pb.Span) []*pb.Span {
 	rest := keys.All()

@@ -20,8 +20,9 @@ type pass struct {
 	at int64
 	// byNode has even a few ranges asked through their leaders, since each has little to do.
 	byNode bool
-	// meter, if set, counts the ranges as they are read.
+	// meter, if set, counts the ranges as they are read, towards a step.
 	meter *Meter
+	step  pb.Progress_Step
 	// query returns the query for some spans. last is the page that ended where they start, or nil.
 	query func(rest []*pb.Span, last *pb.PageResult) *pb.Page
 	// take is given each page once, with the stretch that it covers, from many tasks at once. It may be spared the empty ones.
@@ -40,7 +41,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 	if err != nil {
 		return err
 	}
-	if s.meter.add(pb.Progress_READING, 0, division.Ranges); division.Ranges <= s.env.FewRanges && !s.byNode {
+	if s.meter.add(s.step, 0, division.Ranges); division.Ranges <= s.env.FewRanges && !s.byNode {
 		return s.run(ctx, spans, nil)
 	}
 	type unfinished struct {
@@ -55,7 +56,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 		Take: func(a route.Answer) error {
 			page := a.Response.GetPage()
 			if alive(); !page.GetMore() {
-				s.meter.add(pb.Progress_READING, a.Ranges, 0)
+				s.meter.add(s.step, a.Ranges, 0)
 			}
 			if page == nil {
 				return a.Err
@@ -111,7 +112,7 @@ func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) er
 			}
 			rest, last = remainder(rest, page), page
 		}
-		s.meter.add(pb.Progress_READING, 1, 0)
+		s.meter.add(s.step, 1, 0)
 		return nil
 	})
 }
@@ -119,7 +120,7 @@ func (s pass) run(ctx context.Context, spans []*pb.Span, last *pb.PageResult) er
 // share reads the parts of a large range at the same time, so that several cores and replicas do the work.
 func (s pass) share(ctx context.Context, spans []*pb.Span, cuts [][]byte) error {
 	bounds := slices.Concat([][]byte{nil}, cuts, [][]byte{nil})
-	s.meter.add(pb.Progress_READING, 0, len(cuts))
+	s.meter.add(s.step, 0, len(cuts))
 	return s.parallel(ctx, len(cuts)+1, s.env.readers(), func(ctx context.Context, i int) error {
 		return s.run(ctx, keys.Clip(spans, &pb.Span{Start: bounds[i], End: bounds[i+1]}), new(pb.PageResult))
 	})

@@ -69,7 +69,7 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 	// crowded has the keys whose later span deletes have yet to be read, each with the time from which on.
 	var crowded []Reading
 	err := pass{
-		Plan: p, at: r.At, meter: meterOf(ctx),
+		Plan: p, at: r.At, meter: meterOf(ctx), step: pb.Progress_READING,
 		query: func(rest []*pb.Span, last *pb.PageResult) *pb.Page {
 			query := &pb.ChainsQuery{To: q.To, Rule: q.Rule, Since: q.Since, Tally: q.Tally, Locate: q.Locate, Summary: q.Summary, Remains: q.Remains, Skip: last.GetCount()}
 			query.Abridged = p.abridged && !q.Tally
