@@ -22,6 +22,8 @@ type described struct {
 	// concerned has the stretches in which the rewind concerns some write, and excepted the exceptions that each part has.
 	concerned, excepted *atlas[uint32]
 	listing             *listing
+	// summarized is set if Solve has made the summary.
+	summarized *pb.Summary
 }
 
 func (p *Plan) atlases() (concerned, excepted *atlas[uint32]) {
@@ -80,7 +82,16 @@ func (p *Plan) askAll(ctx context.Context, stretches [][]*pb.Span, ask func(i in
 
 // Summary totals the changes of a plan from NewPreview. The ranges did so as they were read, knowing only the exceptions
 // that each key shows by itself. So only the other keys of the exceptions are read again.
-func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
+func (p *Plan) Summary(ctx context.Context) (_ *pb.PageResult, err error) {
+	summary := p.summarized
+	if summary == nil {
+		summary, err = summarize(ctx, p)
+	}
+	return &pb.PageResult{At: p.At(), Summary: summary, Format1Revivals: p.revived}, err
+}
+
+// summarize needs only the exceptions and their whereabouts.
+func summarize(ctx context.Context, p *Plan) (*pb.Summary, error) {
 	var summary *pb.Summary
 	var samples []*pb.Change
 	err := p.parallel(ctx, 2, 2, func(ctx context.Context, i int) (err error) {
@@ -95,7 +106,7 @@ func (p *Plan) Summary(ctx context.Context) (*pb.PageResult, error) {
 		return nil, err
 	}
 	summary.Samples = samples
-	return &pb.PageResult{At: p.At(), Summary: summary, Format1Revivals: p.revived}, nil
+	return summary, nil
 }
 
 func (p *Plan) correctedSummary(ctx context.Context) (*pb.Summary, error) {

@@ -85,6 +85,8 @@ func (p *Plan) unfold(ctx context.Context) error {
 func (p *Plan) followExceptions(ctx context.Context) error {
 	const fewShare = 8
 	var fresh bitset
+	summaryFollows := p.SummaryFollows && p.summary != nil
+	p.SummaryFollows = false
 	if len(p.foldedSpans) > 0 {
 		fresh = p.exceptions.without(p.fetchedAdds)
 		p.fetchedAdds, p.foldedSpans = fresh.xor(p.fetchedAdds), keys.Normalize(p.foldedSpans)
@@ -104,10 +106,18 @@ func (p *Plan) followExceptions(ctx context.Context) error {
 		return err
 	}
 	defer Lap(ctx, "adds")
-	where := newAtlas(p.nodesOf(p.parts, allWrites, fresh))
-	stretches := where.stretches(spans, math.MaxInt)
-	return p.parallel(ctx, len(stretches), p.env.stagers(), func(ctx context.Context, i int) error {
-		return p.fetchAdds(ctx, stretches[i], where.within(keys.Hull(stretches[i])), fresh)
+	return p.parallel(ctx, 2, 2, func(ctx context.Context, i int) (err error) {
+		if i == 1 {
+			if summaryFollows {
+				p.summarized, err = summarize(ctx, p)
+			}
+			return err
+		}
+		where := newAtlas(p.nodesOf(p.parts, allWrites, fresh))
+		stretches := where.stretches(spans, math.MaxInt)
+		return p.parallel(ctx, len(stretches), p.env.stagers(), func(ctx context.Context, i int) error {
+			return p.fetchAdds(ctx, stretches[i], where.within(keys.Hull(stretches[i])), fresh)
+		})
 	})
 }
 

@@ -148,7 +148,9 @@ type Plan struct {
 	Spec
 	// Job is the id of its rewind, once that has started.
 	Job uint64
-	env *Env
+	// SummaryFollows says that Summary will be called after the next Solve, which may then make it beside its own last round.
+	SummaryFollows bool
+	env            *Env
 	// abridged says that every node can abridge its chains.
 	abridged bool
 	outward  outward

@@ -197,7 +197,8 @@ func (p *previews) specFor(req *pb.PreviewRewind) repair.Spec {
 // withPlan calls use with a question's solved plan, which it makes unless one is kept.
 func (p *previews) withPlan(ctx context.Context, req *pb.PreviewRewind, use func(context.Context, *repair.Plan) error) error {
 	spec, at := p.specFor(req), req.At
-	kept := p.hold(spec, at, req.Listing == nil)
+	previewed := req.Listing == nil || req.GetLowered() != nil // a preview asks both, and either may come first
+	kept := p.hold(spec, at, previewed)
 	defer p.release(kept, spec.Rule.Selective())
 	defer func() { route.NoteErased(ctx, kept.erased.Spans()) }()
 	ctx = route.WithErased(ctx, &kept.erased)
@@ -207,7 +208,7 @@ func (p *previews) withPlan(ctx context.Context, req *pb.PreviewRewind, use func
 		}
 		plan := repair.NewPreview(p.plans, spec)
 		err := plan.Advance(ctx, at)
-		if err == nil {
+		if plan.SummaryFollows = previewed; err == nil {
 			err = plan.Solve(ctx)
 		}
 		if err != nil {
