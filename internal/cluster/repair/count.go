@@ -52,9 +52,9 @@ func (e *Env) count(ctx context.Context, req *pb.CountSlice) (*counting, error) 
 	} else {
 		c.table.reserve(int(min(req.Writes, e.mostSliceWrites()) / usualWrites))
 	}
-	err := e.parallel(ctx, len(req.Sources)+1, len(req.Sources)+1, func(ctx context.Context, i int) error {
-		if i == len(req.Sources) {
-			return c.takeGiven()
+	err := e.parallel(ctx, len(req.Sources)+len(req.Given), len(req.Sources)+ownSlices, func(ctx context.Context, i int) error {
+		if i >= len(req.Sources) {
+			return c.takeGiven(req.Given[i-len(req.Sources)])
 		}
 		return c.read(ctx, i)
 	})
@@ -62,20 +62,30 @@ func (e *Env) count(ctx context.Context, req *pb.CountSlice) (*counting, error) 
 	return c, err
 }
 
-func (c *counting) takeGiven() error {
-	for _, given := range c.req.Given {
-		c.Runtime.Yield()
-		for in := (rows.Fields{Rest: given}); len(in.Rest) > 0; {
-			part, writes := in.Uvarint(), in.Bytes()
-			if in.Malformed {
-				return errMalformedCensus
-			}
-			if err := c.take(&pb.Census{Writes: writes}, nil, 0, uint32(part)); err != nil {
-				return err
-			}
+func (c *counting) takeGiven(given []byte) error {
+	for in := (rows.Fields{Rest: given}); len(in.Rest) > 0; {
+		part, writes := in.Uvarint(), in.Bytes()
+		if in.Malformed {
+			return errMalformedCensus
+		} else if c.req.OnlyWanted && !c.mayWant(writes) {
+			continue
+		}
+		if err := c.take(&pb.Census{Writes: writes}, nil, 0, uint32(part)); err != nil {
+			return err
 		}
 	}
+	c.Runtime.Yield()
 	return nil
+}
+
+// mayWant reports whether some packed writes have one that passes the sieve, or are malformed.
+func (c *counting) mayWant(packed []byte) bool {
+	for w := new(chain.Counted); len(packed) > 0; {
+		if packed = w.Cut(packed, c.req.To); w.At == 0 || c.sieve.mayHave(chain.Fingerprint(w.Txn)) {
+			return true
+		}
+	}
+	return false
 }
 
 // appendGiven is the reverse of takeGiven, for one part.

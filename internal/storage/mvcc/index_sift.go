@@ -29,7 +29,7 @@ func newSifter(store *chunks, l *writesListing) *sifter {
 			continue
 		}
 		store.reader.yield()
-		b, times := store.withoutFacts(chunk), newTimeSieve(chunk.wanted.Times)
+		b, times := store.withoutFacts(chunk), newTimeSieve(chunk.wanted.Times, l.size/len(l.chunks))
 		for b.key = s.key[:0]; b.next(); {
 			if times.passes(b.at) && chunk.wanted.listsTime(b.at) {
 				hashes = append(hashes, int64(xxhash.Sum64(b.key)))

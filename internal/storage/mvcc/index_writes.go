@@ -160,7 +160,7 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 		return false, err
 	}
 	c, together := chunks{reader: r}, w.Together && len(rewinds) == 0
-	spare, sieve := newChangedKeys(nil), newTimeSieve(w.Times)
+	spare, sieve := newChangedKeys(nil), newTimeSieve(w.Times, l.size)
 	defer spare.release()
 	found := chain.Chain{Writes: spare.writes}
 	defer func() { spare.writes = found.Writes }()

@@ -8,10 +8,10 @@ type timeSieve struct {
 	shift uint8
 }
 
-// newTimeSieve returns one that all pass, unless the timestamps are many.
-func newTimeSieve(times []int64) timeSieve {
-	const few = 2
-	if len(times) <= few {
+// newTimeSieve returns one for so many searches. All pass it if it would save less time than it takes to make.
+func newTimeSieve(times []int64, searches int) timeSieve {
+	const few, madeInASearch = 2, 8
+	if len(times) <= few || len(times) > madeInASearch*searches {
 		return timeSieve{}
 	}
 	return sieveOf(times)
