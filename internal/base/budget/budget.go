@@ -71,7 +71,9 @@ type class struct {
 
 // New returns a budget. Nothing waits for it once ctx has ended.
 func New(ctx context.Context, c Config) *Budget {
-	return &Budget{Config: c, ctx: ctx, updated: c.Runtime.Mono(), level: newLevel(c.Cores)}
+	b := &Budget{Config: c, ctx: ctx, updated: c.Runtime.Mono(), level: newLevel(c.Cores)}
+	b.classes[Repair].floor.balance = scale(readSavingTime, b.floor(Repair)) // a repair is as slow as the node that has just restarted
+	return b
 }
 
 // Served counts requests that other work should give way to.

@@ -146,7 +146,7 @@ func TestAScanIsPacedOnlyOnceItHasUsedItsSavings(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(alwaysLate)
 		n.work(Compaction)
-		n.rt.Sleep(readSavingTime)
+		n.rt.Sleep(2 * time.Second)
 		n.work(Scan)
 		n.rt.Sleep(time.Second)
 		n.want("in its first second", n.Report().Spent[Scan].Seconds(), 0.99, 1.01)
