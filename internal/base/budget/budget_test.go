@@ -146,7 +146,7 @@ func TestAScanIsPacedOnlyOnceItHasUsedItsSavings(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(alwaysLate)
 		n.work(Compaction)
-		n.rt.Sleep(2 * time.Second)
+		n.rt.Sleep(readSavingTime)
 		n.work(Scan)
 		n.rt.Sleep(time.Second)
 		n.want("in its first second", n.Report().Spent[Scan].Seconds(), 0.99, 1.01)
@@ -259,7 +259,7 @@ func TestNothingPausesOnceTheNodeStops(t *testing.T) {
 func TestRepairBeginsOnEveryCore(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(alwaysLate)
-		n.rt.Sleep(readSavingTime)
+		n.rt.Sleep(2 * time.Second)
 		for i, want := range []int{1, 1, 1, 1, 2} { // how many of the reads take turns
 			const steps = 1000
 			began := n.rt.Mono()
