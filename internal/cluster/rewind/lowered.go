@@ -34,9 +34,16 @@ func (p *previews) lowered(ctx context.Context, req *pb.PreviewRewind, spans []*
 	if len(q.Watched) == 0 || !req.Rule.Selective() || req.Rule.Undoes != 0 || req.Fix != nil && req.Rule.Dependents != pb.Rule_UNDO {
 		found, err = read.Find(ctx, &q)
 	} else { // the preview makes the same plan
-		err = p.withPlan(ctx, req, func(ctx context.Context, plan *repair.Plan) (err error) {
+		err = p.withKept(ctx, req, func(ctx context.Context, kept *keptPlan) error {
+			plan, err := p.advance(ctx, req, kept)
+			if err != nil {
+				return err
+			}
 			q.Harmless = repair.Harmless(plan)
-			if found, err = read.Find(ctx, &q); err == nil && len(found) == 0 {
+			if found, err = read.Find(ctx, &q); err != nil || len(found) > 0 || req.Rule.Dependents != pb.Rule_UNDO {
+				return err
+			}
+			if plan, err = p.solve(ctx, req, kept); err == nil {
 				q.After = q.To
 				found, err = read.FindAt(ctx, q, repair.Discarded(plan))
 			}

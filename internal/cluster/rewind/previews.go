@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -67,11 +68,12 @@ type question struct {
 type keptPlan struct {
 	spec digest
 	at   int64
-	// making guards plan, which is nil until it has been solved.
-	making sched.Mutex
-	plan   *repair.Plan
-	users  int
-	used   time.Duration
+	// reading guards the making of read, and making that of plan. They are one plan, once it has read the ranges and once it has been solved.
+	reading, making sched.Mutex
+	read            atomic.Pointer[repair.Plan]
+	plan            *repair.Plan
+	users           int
+	used            time.Duration
 	// previewed says that it was not made only for a listing. That may be of a rewind that has committed, and left the plan stale.
 	previewed bool
 	// erased has the keys that the ranges have left out of anything that the plan has read.
@@ -183,8 +185,11 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 		return &pb.PreviewResult{Exceptions: list}, err
 	}
 	var result *pb.PreviewResult
-	err := p.withPlan(ctx, req, func(ctx context.Context, plan *repair.Plan) (err error) {
-		result, err = p.answerFrom(ctx, req, plan)
+	err := p.withKept(ctx, req, func(ctx context.Context, kept *keptPlan) error {
+		plan, err := p.solve(ctx, req, kept)
+		if err == nil {
+			result, err = p.answerFrom(ctx, req, plan)
+		}
 		return err
 	})
 	return result, err
@@ -194,24 +199,40 @@ func (p *previews) specFor(req *pb.PreviewRewind) repair.Spec {
 	return repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
 }
 
-// withPlan calls use with a question's solved plan, which it makes unless one is kept.
-func (p *previews) withPlan(ctx context.Context, req *pb.PreviewRewind, use func(context.Context, *repair.Plan) error) error {
-	spec, at := p.specFor(req), req.At
-	previewed := req.Listing == nil || req.GetLowered() != nil // a preview asks both, and either may come first
-	kept := p.hold(spec, at, previewed)
-	defer p.release(kept, spec.Rule.Selective())
+// withKept calls use with the place of a question's plan.
+func (p *previews) withKept(ctx context.Context, req *pb.PreviewRewind, use func(context.Context, *keptPlan) error) error {
+	kept := p.hold(p.specFor(req), req.At, req.Listing == nil)
+	defer p.release(kept, req.Rule.Selective())
 	defer func() { route.NoteErased(ctx, kept.erased.Spans()) }()
-	ctx = route.WithErased(ctx, &kept.erased)
-	plan, err := sched.WithLock(ctx, kept.making, func() (*repair.Plan, error) {
-		if kept.plan != nil {
-			return kept.plan, nil
+	return use(route.WithErased(ctx, &kept.erased), kept)
+}
+
+// advance returns the plan once it has read the ranges. Another task may be solving it.
+func (p *previews) advance(ctx context.Context, req *pb.PreviewRewind, kept *keptPlan) (*repair.Plan, error) {
+	return sched.WithLock(ctx, kept.reading, func() (*repair.Plan, error) {
+		if plan := kept.read.Load(); plan != nil {
+			return plan, nil
 		}
-		plan := repair.NewPreview(p.plans, spec)
-		err := plan.Advance(ctx, at)
-		if plan.SummaryFollows = previewed; err == nil {
-			err = plan.Solve(ctx)
+		plan := repair.NewPreview(p.plans, p.specFor(req))
+		if err := plan.Advance(ctx, req.At); err != nil {
+			plan.Close()
+			return nil, err
 		}
-		if err != nil {
+		kept.read.Store(plan)
+		return plan, nil
+	})
+}
+
+// solve returns the plan once it has been solved too.
+func (p *previews) solve(ctx context.Context, req *pb.PreviewRewind, kept *keptPlan) (*repair.Plan, error) {
+	return sched.WithLock(ctx, kept.making, func() (*repair.Plan, error) {
+		plan, err := p.advance(ctx, req, kept)
+		if err != nil || kept.plan != nil {
+			return plan, err
+		}
+		plan.SummaryFollows = req.Listing == nil
+		if err := plan.Solve(ctx); err != nil {
+			kept.read.Store(nil)
 			plan.Close()
 			return nil, err
 		}
@@ -219,10 +240,6 @@ func (p *previews) withPlan(ctx context.Context, req *pb.PreviewRewind, use func
 		kept.plan = plan
 		return plan, nil
 	})
-	if err != nil {
-		return err
-	}
-	return use(ctx, plan)
 }
 
 func (p *previews) answerFrom(ctx context.Context, req *pb.PreviewRewind, plan *repair.Plan) (result *pb.PreviewResult, err error) {
@@ -269,7 +286,7 @@ func (p *previews) hold(spec repair.Spec, at int64, previewed bool) *keptPlan {
 	defer p.mu.Unlock()
 	i := slices.IndexFunc(p.kept, func(k *keptPlan) bool { return k.spec == digest && k.at == at })
 	if i < 0 {
-		i, p.kept = len(p.kept), append(p.kept, &keptPlan{spec: digest, at: at, making: sched.NewMutex(p.rt)})
+		i, p.kept = len(p.kept), append(p.kept, &keptPlan{spec: digest, at: at, reading: sched.NewMutex(p.rt), making: sched.NewMutex(p.rt)})
 	}
 	k := p.kept[i]
 	k.users, k.previewed = k.users+1, k.previewed || previewed
@@ -293,8 +310,8 @@ func (p *previews) drop(doomed func(*keptPlan) bool) {
 		if k.users > 0 || !doomed(k) {
 			return false
 		}
-		if k.plan != nil {
-			k.plan.Close()
+		if plan := k.read.Load(); plan != nil {
+			plan.Close()
 		}
 		return true
 	})
