@@ -217,3 +217,31 @@ func (r *rig) damageAndRewind(db *client.Client, key []byte) error {
 	}
 	return err
 }
+
+// BenchmarkQueue has eight callers each damage the same keys under a tag of its own, and repair that, again and again.
+func BenchmarkQueue(b *testing.B) {
+	const callers, rounds, keys = 8, 25, 30
+	r := newRig(b, keys)
+	before, _ := r.usage()
+	took := r.timed("queue-s", func() {
+		r.each(callers, func(caller int) error {
+			for round := range rounds {
+				tag, writes := fmt.Sprint("bad/", caller, "/", round), make([]client.Write, keys)
+				for i := range writes {
+					writes[i] = client.Add(counter(i), 1)
+				}
+				at, err := r.db.WithTag(tag).Batch(r.Context(), writes)
+				if err == nil {
+					_, err = r.db.Rewind(r.Context(), client.RewindPlan{Spans: everything, To: at - 1, Filter: client.Filter{Tags: []string{tag}}, NotCounters: everything})
+				}
+				if err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+	after, _ := r.usage()
+	r.report("rewinds/s", callers*rounds/took)
+	r.report("cpu-ms/rewind", float64((after-before).Milliseconds())/(callers*rounds))
+}
