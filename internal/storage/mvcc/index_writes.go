@@ -177,7 +177,7 @@ func (r *Reader) EachWrite(w WritesWalk, visit func(*chain.Chain) bool) (all boo
 		b := c.withFacts(chunk)
 		for b.keyless = together && chunk.inside; c.err == nil && all && b.next(); {
 			by := chunk.writer(b.writer)
-			if by != nil && (!sieve.passes(b.at) || !by.wanted && !w.suspects(b.at) || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
+			if by != nil && (!sieve.passes(b.at) || by.by == nil || !by.wanted && !w.suspects(b.at) || b.at <= w.After || b.at > w.UpTo || !chunk.wanted.hasTime(b.at) || !chunk.inside && !keys.Has(spans, b.key)) {
 				continue
 			}
 			n := len(found.Writes)
