@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -223,4 +224,51 @@ func TestAChainHasARewindThatTheIndexHasForgotten(t *testing.T) {
 	if switched != 3 {
 		t.Errorf("the chain's last switch is at %d", switched)
 	}
+}
+
+func TestRewindsVersionAtASuspectTimeIsNoWrite(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	x, err := OpenIndex(2, nil, 0, 0)
+	f.must(err)
+	x.Add([]byte("a"), 10, &Stored{Exists: true, Tag: "bad", Count: 1})
+	x.Add([]byte("a"), 20, &Stored{RewoundTo: 5})
+	x.Add([]byte("b"), 30, &Stored{Exists: true, Tag: "bad", Count: 1})
+	f.view.Index = *x
+	f.read(func(r *Reader) {
+		var times []int64
+		chosen := Selection{After: 1, UpTo: 30, Filter: &pb.Filter{Tags: []string{"bad"}}, Suspects: &pb.Suspects{Until: 15}}
+		all, err := r.EachWrite(WritesWalk{Spans: everything, Selection: chosen, Most: 10}, func(c *chain.Chain) bool {
+			times = append(times, c.Writes[0].At)
+			return true
+		})
+		if f.must(err); !all || !slices.Equal(times, []int64{10, 30}) {
+			t.Errorf("the writes are at %v, and those are all: %t", times, all)
+		}
+	})
+}
+
+func TestWalkForSomeTimesMergesOnlyTheirKeys(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	x, err := OpenIndex(2, nil, 0, 0)
+	f.must(err)
+	const keys, last = 1000, 3000
+	f.commit(func(b *Batch) {
+		for at := int64(2); at <= last+1; at++ {
+			x.Add(fmt.Appendf(nil, "k%04d", at%keys), at, &Stored{Exists: true, Count: 1})
+		}
+		x.Seal(b, last+1, 4<<10)
+	})
+	f.view.Index = *x
+	f.read(func(r *Reader) {
+		found, merged := map[string]int{}, 0
+		_, err := r.Each(Walk{Spans: everything, After: 1, UpTo: last + 1, Only: []Selection{WrittenAt([]int64{7, 1500, 2999})}, Budget: math.MaxInt, Chains: true}, func(c *Cursor) bool {
+			found[string(c.Key())], merged = len(c.Peek().Writes), c.changed.merged
+			return true
+		})
+		if f.must(err); !maps.Equal(found, map[string]int{"k0007": 3, "k0500": 3, "k0999": 3}) || merged > last/20 {
+			t.Errorf("it merged %d changes, and found %v", merged, found)
+		}
+	})
 }
