@@ -132,6 +132,16 @@ test("declares a sum, whose terms keep their own groups", async (t) => {
   await see(page, "value.amount of debit/ by key.substring(6); -value.amount of credit/ by key.substring(7)");
 });
 
+test("commits a draft that a command has previewed", async (t) => {
+  put("v2", { "f/1": 9 });
+  const draft = { read_at: cluster.ebb(["now"]).trim(), reads: ["f/1"], writes: [{ put: "f/1", value: "1" }, { add: "f/sum", amount: "-8" }] };
+  const { preview: id } = JSON.parse(cluster.ebb(["fix", "--apply", "-", "--dry-run", "--json"], `${JSON.stringify(draft)}\n`));
+  const page = await openConsole(t, browser, `${cluster.url}fix?preview=${id}`);
+  await confirm(page, "INC-92", "fix");
+  await see(page, "It committed 1 drafted transaction");
+  assert.deepEqual(stored("f/"), [1, -8]);
+});
+
 test("a second confirmation of one plan names the first", async (t) => {
   put("good", { "c/1": { n: 1 }, "d/1": { n: 1 } });
   put("bad", { "c/1": { n: 2 } });
