@@ -309,7 +309,7 @@ func (p *Plan) parallel(ctx context.Context, n, width int, f func(ctx context.Co
 
 // parallel calls f for 0 to n-1, and returns the first error. That ends the others.
 func (e *Env) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {
-	ctx, cancel := e.Runtime.WithCancel(ctx)
+	ctx, cancel := e.Runtime.WithCancel(route.FanOut(ctx, n))
 	defer cancel()
 	var first atomic.Pointer[error]
 	sched.Parallel(e.Runtime, n, width, func(i int) {

@@ -53,6 +53,8 @@ type fake struct {
 	pageRows  int
 	// latency is the most that a message takes.
 	latency time.Duration
+	// slow is added to the time of a node's answers.
+	slow map[uint32]time.Duration
 
 	// before may answer a request in a node's place, and lose may drop a response.
 	before func(node uint32, req *pb.Request) *pb.Response
@@ -234,7 +236,7 @@ func (f *fake) Send(address string, req *pb.Request, done func(*pb.Response)) {
 		resp := f.serve(uint32(i+1), req)
 		resp.Clock, resp.Date, resp.Silent = f.now(), f.now(), f.silent
 		delay := f.w.Between(f.latency/10, f.latency)
-		if f.lose != nil && f.lose(req, resp) {
+		if delay += f.slow[uint32(i+1)]; f.lose != nil && f.lose(req, resp) {
 			resp, delay = refuse(pb.Code_INTERRUPTED), min(400*time.Millisecond, time.Duration(req.TimeoutMs)*time.Millisecond)
 		}
 		f.rt.After(delay, func() { done(resp) })

@@ -80,7 +80,7 @@ func (r *Router) getOnce(ctx context.Context, ks [][]byte, at int64, o *ReadOpti
 	c := call{r: r, ctx: ctx}
 	c.req.Op, c.req.Pinned = &m.op, o.Pinned
 	c.begin()
-	resp, err := c.toReplica(o.Replica, nil)
+	resp, err := c.toReplica(&search{replica: o.Replica})
 	return GetResultOf(resp, err, len(ks))
 }
 

@@ -128,7 +128,7 @@ func (s *scan) ask(ctx context.Context, spans []*pb.Span, at int64, limit uint64
 	c := call{r: s.r, ctx: ctx}
 	c.req.Op, c.req.Pinned = &pb.Request_Page{Page: s.page(spans, at, limit)}, s.pinned()
 	c.begin()
-	resp, err := c.toReplica(s.opts.Replica, &s.load)
+	resp, err := c.toReplica(&search{replica: s.opts.Replica, load: &s.load})
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -24,11 +25,13 @@ const (
 // search is a call's progress through one range's replicas. In a round each is tried at most once,
 // so replicas that point at each other, or at a dead node, cannot make it spin.
 type search struct {
-	// replica, if not 0, is the only one to ask. spread, if not 0, lets any replica be asked first.
+	// replica, if not 0, is the only one to ask, as in ReadOptions. spread, if not 0, lets any replica be asked first.
 	replica int
 	spread  uint64
 	// load, if set, picks that replica.
 	load *scanLoad
+	// asked is the node of the latest try.
+	asked atomic.Uint32
 
 	// The round so far. It starts afresh when a newer generation or term is heard of.
 	generation, term uint64
@@ -95,16 +98,17 @@ func (s *search) next(seg segment, leader uint32, term uint64, r *Router) uint32
 // readAt returns the timestamp of an as-of read, which a follower may answer, and otherwise 0.
 func (c *call) readAt() int64 { return max(c.req.GetGet().GetAt(), c.req.GetPage().GetAt()) }
 
-func (c *call) toRange() (*pb.Response, error) { return c.toReplica(0, nil) }
+func (c *call) toRange() (*pb.Response, error) { return c.toReplica(new(search)) }
 
-// toReplica runs the call against its range. replica is as in ReadOptions. An old read goes to any
-// replica: the one with the least of the scan's load, or without a scan one at random.
-func (c *call) toReplica(replica int, load *scanLoad) (*pb.Response, error) {
-	s := search{replica: replica}
+// toReplica runs the call against its range. An old read goes to any replica: the
+// one with the least of the scan's load, or without a scan one at random.
+func (c *call) toReplica(s *search) (*pb.Response, error) {
 	if at := c.readAt(); at > 0 && at < c.r.clock.Now()-closedAge {
-		s.spread, s.load = c.r.rt.Uint64()>>1+1, load
+		s.spread = c.r.rt.Uint64()>>1 + 1
+	} else {
+		s.load = nil
 	}
-	resp, err := c.run(&s)
+	resp, err := c.run(s)
 	c.end()
 	return resp, err
 }
@@ -147,6 +151,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			continue
 		}
 		s.load.add(node, 1)
+		s.asked.Store(node)
 		c.seg = seg
 		resp := c.tryInTurn(node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
 		if resp == nil {

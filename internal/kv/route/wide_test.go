@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -14,20 +15,20 @@ func probeOf(spans []*pb.Span) *pb.Request {
 	return &pb.Request{Op: &pb.Request_Probe{Probe: &pb.Probe{Spans: spans}}}
 }
 
-// spread has nodes serve wide probes, up to most ranges at a time. With quiet they name only the refusals.
+// spread has nodes serve wide requests, up to most ranges at a time. With quiet they name only the refusals.
 func (f *fake) spread(most int, quiet bool) {
 	f.before = func(node uint32, req *pb.Request) *pb.Response {
 		if !req.Wide {
 			return nil
 		}
 		result := new(pb.WideResult)
-		for rest, n := req.GetProbe().Spans, 0; len(rest) > 0; n++ {
+		for rest, n := kinds.Spans(req), 0; len(rest) > 0; n++ {
 			if n == most {
 				result.Resume = rest[0].Start
 				break
 			}
 			bounds := f.routes[f.index(rest[0].Start)].Range.Span
-			if resp := f.serveRange(node, probeOf(keys.Clip(rest, bounds))); quiet && resp.Error == nil {
+			if resp := f.serveRange(node, kinds.Narrowed(req, keys.Clip(rest, bounds))); quiet && resp.Error == nil {
 				result.Quiet++
 			} else {
 				result.Parts = append(result.Parts, &pb.WideResult_Part{Bounds: bounds, Response: resp})
