@@ -26,11 +26,11 @@ func nodeDialHold() time.Duration {
 // dialLimiter admits a few connection attempts at a time.
 type dialLimiter chan struct{}
 
-// enter waits for a place, and keeps it for at most hold. leave may be called more than once.
-func (t dialLimiter) enter(closed <-chan struct{}, hold time.Duration) (leave func()) {
+// enter waits for a place, or for ctx to end, and keeps the place for at most hold. leave may be called more than once.
+func (t dialLimiter) enter(ctx context.Context, hold time.Duration) (leave func()) {
 	select {
 	case t <- struct{}{}:
-	case <-closed:
+	case <-ctx.Done():
 		return func() {}
 	}
 	leave = sync.OnceFunc(func() { <-t })
@@ -42,45 +42,5 @@ func (t dialLimiter) enter(closed <-chan struct{}, hold time.Duration) (leave fu
 // each would hold a stranger's seat while it waited for this process, until the node evicted it, and none would finish.
 const addressWidth = 64
 
-var clientDials addressLimiter
-
-// addressLimiter admits addressWidth attempts for each address, so a silent one holds up no other.
-type addressLimiter struct {
-	mu     sync.Mutex
-	queues map[string]*addressQueue
-}
-
-type addressQueue struct {
-	places chan struct{}
-	users  int // those that have a place or wait for one
-}
-
-func (l *addressLimiter) enter(ctx context.Context, address string) (leave func(), err error) {
-	q := l.addUsers(address, 1)
-	select {
-	case q.places <- struct{}{}:
-		return func() {
-			<-q.places
-			l.addUsers(address, -1)
-		}, nil
-	case <-ctx.Done():
-		l.addUsers(address, -1)
-		return nil, context.Cause(ctx)
-	}
-}
-
-func (l *addressLimiter) addUsers(address string, n int) *addressQueue {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	q := l.queues[address]
-	if q == nil {
-		if q = (&addressQueue{places: make(chan struct{}, addressWidth)}); l.queues == nil {
-			l.queues = map[string]*addressQueue{}
-		}
-		l.queues[address] = q
-	}
-	if q.users += n; q.users == 0 {
-		delete(l.queues, address)
-	}
-	return q
-}
+// clientDials has a dialLimiter for each address, so a silent one holds up no other.
+var clientDials sync.Map

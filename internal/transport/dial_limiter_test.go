@@ -31,10 +31,13 @@ func TestClientsOfOneProcessTakeTurnsToGreetANode(t *testing.T) {
 		for _, pool := range pools {
 			pool.Send(address, get([]byte("k")), func(*pb.Response) {})
 		}
-		clientDials.mu.Lock()
-		defer clientDials.mu.Unlock()
-		q := clientDials.queues[address]
-		return q != nil && q.users > addressWidth && len(q.places) == addressWidth && greeted.Load() >= addressWidth
+		for _, pool := range pools {
+			if p, found := pool.peers.Load(address); !found || !p.(*peer).dialled.Load() {
+				return false
+			}
+		}
+		limiter, found := clientDials.Load(address)
+		return found && len(limiter.(dialLimiter)) == addressWidth && greeted.Load() >= addressWidth
 	})
 	_, other := serve(t, plenty, Caller{Handle: echo})
 	answered(t, pools[0], other, get([]byte("k")))

@@ -52,7 +52,7 @@ func startService(t testing.TB, memory int64, caller Caller) (*Service, string) 
 					secure, _ = SecureServer(reread{conn, io.MultiReader(bytes.NewReader(head), conn)}, config, false)
 					_, _ = io.ReadFull(secure, make([]byte, len(Preface)))
 				}
-				service.Serve(conn.(*net.TCPConn), secure, Uncounted)
+				service.Serve(conn.(*net.TCPConn), secure, uncounted{})
 			}()
 		}
 	}()
@@ -185,3 +185,8 @@ func (w *route) carry(from, to net.Conn, lost *atomic.Bool, end func()) {
 		}
 	}
 }
+
+type uncounted struct{}
+
+func (uncounted) LoggedIn(bool) error { return nil }
+func (uncounted) Leave()              {}

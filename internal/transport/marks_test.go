@@ -98,11 +98,9 @@ func TestANodeGaugesItsNeighboursAndTellsItsClients(t *testing.T) {
 	answered(t, client, address, get([]byte("k")))
 	neighbour.SendPacket(address, new(pb.Packet))
 	eventually(t, "one connection feeds the gauge, and one tells of it", func() bool {
-		service.mu.Lock()
-		defer service.mu.Unlock()
 		var feeds, tells int
-		for c := range service.open {
-			if w := c.flow.window; w.Feeds == &node.gauge && w.Tells == nil {
+		for c := range service.open.Range {
+			if w := c.(*conn).flow.window; w.Feeds == &node.gauge && w.Tells == nil {
 				feeds++
 			} else if w.Tells == &node.gauge && w.Feeds == nil {
 				tells++

@@ -183,7 +183,7 @@ func (p *peer) take(id uint64) (call, bool) {
 func (p *peer) run() {
 	p.pool.inUse.Add(1)
 	defer p.pool.inUse.Add(-1)
-	leave := p.pool.dialLimiter.enter(p.pool.ctx.Done(), p.pool.dialHold)
+	leave := p.pool.dialLimiter.enter(p.pool.ctx, p.pool.dialHold)
 	p.dialled.Store(true)
 	for lost := now(); ; {
 		early := p.pool.cluster.Load() == 0

@@ -5,13 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"maps"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
@@ -44,14 +45,13 @@ type Service struct {
 	ctx   context.Context // ends at Close
 	close context.CancelCauseFunc
 
-	mu   sync.Mutex
-	open map[*conn]*habits
-	pool *Pool // see Share
+	open sync.Map             // *conn to *habits
+	pool atomic.Pointer[Pool] // see Share
 }
 
 // NewService returns a service with no connections.
 func NewService(config ServiceConfig) *Service {
-	s := &Service{ServiceConfig: config, open: map[*conn]*habits{}}
+	s := &Service{ServiceConfig: config}
 	s.ctx, s.close = context.WithCancelCause(context.Background())
 	go s.sweep()
 	return s
@@ -68,14 +68,6 @@ type Seat interface {
 	Leave()
 }
 
-// Uncounted is the seat of a connection that nobody counts.
-var Uncounted Seat = uncounted{}
-
-type uncounted struct{}
-
-func (uncounted) LoggedIn(bool) error { return nil }
-func (uncounted) Leave()              {}
-
 // Serve takes a connection whose Preface has been read, through secure unless that is nil. It returns after the
 // handshake, for which the caller may have set a deadline.
 func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
@@ -86,7 +78,7 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	}
 	var greeting *pb.Greeting
 	var caller Caller
-	err := welcome(stream, s.shared(), func(g *pb.Greeting) (err error) {
+	err := welcome(stream, s.pool.Load(), func(g *pb.Greeting) (err error) {
 		if _, known := pb.Greeting_Role_name[int32(g.Role)]; !known {
 			return pb.Errorf(pb.Code_INVALID, "the node does not know the role %d", g.Role)
 		}
@@ -106,13 +98,13 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 	}
 
 	var c *conn
-	roundTrip := socket.RoundTrip(raw)
+	roundTrip := kernel.RoundTrip(raw)
 	if greeting.Role == pb.Greeting_NEIGHBOUR {
 		c = s.acceptLink(caller, greeting, roundTrip).conn
 	} else {
 		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
 	}
-	if pool := s.shared(); greeting.Credits {
+	if pool := s.pool.Load(); greeting.Credits {
 		c.useCredits(roundTrip, pool.gaugeFor(greeting.Role, pb.Greeting_NEIGHBOUR), pool.gaugeFor(greeting.Role, pb.Greeting_CLIENT))
 	}
 	s.watch(c, seat.Leave)
@@ -121,15 +113,11 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 
 // watch keeps an eye on a connection, and calls closed when it ends.
 func (s *Service) watch(c *conn, closed func()) {
-	s.mu.Lock()
-	s.open[c] = new(habits)
-	s.mu.Unlock()
+	s.open.Store(c, new(habits))
 	stop := context.AfterFunc(s.ctx, func() { c.close(context.Cause(s.ctx)) })
 	context.AfterFunc(c.ctx, func() {
 		stop()
-		s.mu.Lock()
-		delete(s.open, c)
-		s.mu.Unlock()
+		s.open.Delete(c)
 		closed()
 	})
 }
@@ -171,18 +159,10 @@ func (s *Stillness) Look(count *atomic.Uint64, due bool) time.Duration {
 
 // sweep closes the connections that hold on to what others need.
 func (s *Service) sweep() {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-time.After(SweepEvery):
-		}
-		s.mu.Lock()
-		open := maps.Clone(s.open)
-		s.mu.Unlock()
-		for c, h := range open {
-			if err := h.look(c, s.Memory); err != nil {
-				c.close(err)
+	for sched.Sleep(s.ctx, sched.Real, SweepEvery) {
+		for c, h := range s.open.Range {
+			if err := h.(*habits).look(c.(*conn), s.Memory); err != nil {
+				c.(*conn).close(err)
 			}
 		}
 	}

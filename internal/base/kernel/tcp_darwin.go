@@ -1,6 +1,14 @@
 package kernel
 
-import "golang.org/x/sys/unix"
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// RoundTrip knows no time here.
+func RoundTrip(syscall.Conn) time.Duration { return 0 }
 
 // HungUp never knows here that the peer has closed the connection. Only a read shows that.
 func HungUp(Socket) bool { return false }

@@ -1,6 +1,8 @@
 package kernel
 
 import (
+	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +16,16 @@ func tcpInfo(s Socket) (info unix.TCPInfo, ok bool) {
 		_, _, errno = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	})
 	return info, err == nil && errno == 0
+}
+
+// RoundTrip returns the kernel's time for a new connection's round trip, or 0. Unlike a ping's, it includes no wait for either process.
+func RoundTrip(conn syscall.Conn) time.Duration {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	info, _ := tcpInfo(raw)
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 }
 
 // HungUp reports whether the kernel knows that the peer has closed its side, even behind bytes that have yet to be read.

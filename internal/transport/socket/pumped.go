@@ -21,40 +21,21 @@ const (
 	pausedCheck = 200 * time.Millisecond
 )
 
-// pumped is a connection with a goroutine for each direction.
+// pumped is a connection with a goroutine for each direction. It serves where there is no poller, as on macOS.
 type pumped struct {
-	conn, quiet net.Conn
-	raw         syscall.RawConn // nil if conn has no descriptor
-	protocol    Protocol
-	options     Options
+	conn     net.Conn
+	protocol Protocol
+	options  Options
 
 	paused           atomic.Bool
 	resumed, flushed chan struct{}
 	closed           chan struct{}
 	closing          sync.Once
 	err              error
-
-	// writing is held by whoever calls Output, and by the connection itself before Start and after the writer has ended.
-	writing     sync.Mutex
-	out, unsent []byte
-	tryWrite    func(fd uintptr) bool
 }
 
 func newPumped(conn net.Conn, protocol Protocol, options Options) *pumped {
-	c := &pumped{
-		conn: conn, quiet: Quiet(conn), protocol: protocol, options: options,
-		resumed: make(chan struct{}, 1), flushed: make(chan struct{}, 1), closed: make(chan struct{}),
-	}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		c.raw, _ = tcp.SyscallConn() // it fails only for a nil connection
-	}
-	c.tryWrite = func(fd uintptr) bool {
-		n, _ := writeQuietly(int(fd), c.unsent) // the writer meets any error again
-		c.unsent = c.unsent[max(n, 0):]
-		return true
-	}
-	c.writing.Lock()
-	return c
+	return &pumped{conn: conn, protocol: protocol, options: options, resumed: make(chan struct{}, 1), flushed: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
 func notify(c chan struct{}) {
@@ -65,20 +46,19 @@ func notify(c chan struct{}) {
 }
 
 func (c *pumped) Start() {
-	c.writing.Unlock()
 	c.Flush()
 	go func() {
 		var writer sync.WaitGroup
 		writer.Go(c.write)
 		c.Close(c.read())
 		writer.Wait()
-		c.writing.Lock()
 		c.protocol.Closed(c.err)
 	}()
 }
 
-func (c *pumped) Flush() { notify(c.flushed) }
-func (c *pumped) Pause() { c.paused.Store(true) }
+func (c *pumped) Flush()    { notify(c.flushed) }
+func (c *pumped) FlushNow() { c.Flush() }
+func (c *pumped) Pause()    { c.paused.Store(true) }
 
 // Behind is never true, since the connection's goroutines get their turns along with the caller's.
 func (c *pumped) Behind() bool { return false }
@@ -109,7 +89,7 @@ func (c *pumped) read() error {
 				}
 			}
 		}
-		n, err := c.quiet.Read(buf)
+		n, err := c.conn.Read(buf)
 		if n > 0 {
 			if err := c.protocol.Receive(buf[:n]); err != nil {
 				return err
@@ -135,10 +115,12 @@ func (c *pumped) failure() (err error) {
 }
 
 func (c *pumped) Control(f func(fd uintptr)) error {
-	if c.raw == nil {
+	tcp, ok := c.conn.(*net.TCPConn)
+	if !ok {
 		return errors.ErrUnsupported
 	}
-	return c.raw.Control(f)
+	raw, _ := tcp.SyscallConn() // it fails only for a nil connection
+	return raw.Control(f)
 }
 
 func pendingError(fd int) error {
@@ -158,46 +140,21 @@ func end(conn net.Conn, reset bool) {
 
 // write is the goroutine that may wait for the kernel to take more.
 func (c *pumped) write() {
-	for {
+	for out := []byte(nil); ; {
 		select {
 		case <-c.closed:
 			return
 		case <-c.flushed:
 		}
 		runtime.Gosched() // those who are about to add to the output go first
-		c.writing.Lock()
-		for c.next() {
-			if _, err := c.quiet.Write(c.unsent); err != nil {
+		for out = c.protocol.Output(out[:0]); len(out) > 0; out = c.protocol.Output(out[:0]) {
+			if _, err := c.conn.Write(out); err != nil {
 				c.Close(err)
-				break
+				return
 			}
-			c.unsent = nil
 		}
-		c.writing.Unlock()
-	}
-}
-
-func (c *pumped) FlushNow() {
-	if c.raw == nil || !c.writing.TryLock() {
-		c.Flush()
-		return
-	}
-	if c.next() {
-		_ = c.raw.Write(c.tryWrite) // the writer meets any error again
-	}
-	more := c.next()
-	if c.writing.Unlock(); more {
-		c.Flush()
-	}
-}
-
-// next reports whether there is anything unsent, after asking the protocol if there was not.
-func (c *pumped) next() bool {
-	if len(c.unsent) == 0 {
-		c.out = c.protocol.Output(c.out[:0])
-		if c.unsent = c.out; len(c.out) == 0 && cap(c.out) > keptOutput {
-			c.out, c.unsent = nil, nil
+		if cap(out) > keptOutput {
+			out = nil
 		}
 	}
-	return len(c.unsent) > 0
 }

@@ -1,11 +1,6 @@
 package socket
 
-import (
-	"net"
-	"syscall"
-)
-
-var writeQuietly = syscall.Write
+import "net"
 
 // Quiet changes nothing here, where system calls must go through the C library.
 func Quiet(conn net.Conn) net.Conn { return conn }

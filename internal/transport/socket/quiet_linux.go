@@ -26,8 +26,6 @@ func Quiet(conn net.Conn) net.Conn {
 	return &quietConn{Conn: conn, read: newTransfer(kernel.Read, raw.Read), write: newTransfer(kernel.Write, raw.Write)}
 }
 
-var writeQuietly = kernel.Write
-
 type quietConn struct {
 	net.Conn
 	read, write *transfer

@@ -32,7 +32,7 @@ func TestATapesRequestsArriveAgain(t *testing.T) {
 	go func() {
 		for conn, err := back.Accept(); err == nil; conn, err = back.Accept() {
 			_, _ = io.ReadFull(conn, make([]byte, len(transport.Preface)))
-			go service.Serve(conn.(*net.TCPConn), nil, transport.Uncounted)
+			go service.Serve(conn.(*net.TCPConn), nil, uncounted{})
 		}
 	}()
 	n := newNetwork()
@@ -51,3 +51,8 @@ func TestATapesRequestsArriveAgain(t *testing.T) {
 		}
 	}
 }
+
+type uncounted struct{}
+
+func (uncounted) LoggedIn(bool) error { return nil }
+func (uncounted) Leave()              {}
