@@ -551,7 +551,7 @@ type Pace struct {
 	Returned int64 `protobuf:"varint,1,opt,name=returned,proto3" json:"returned,omitempty"`
 	// For how long the peer's heartbeats have been overdue, in all.
 	Stalled int64 `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	// The sender's recent figures for its syncs, round trips and stalls.
+	// The sender's recent figures for its syncs, round trips, stalls and withheld CPU. Release 0.5.0 has no use for the last.
 	Figures       []int64 `protobuf:"varint,3,rep,packed,name=figures,proto3" json:"figures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

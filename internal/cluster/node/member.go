@@ -158,7 +158,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Memory: cfg.Memory, Tuning: cfg.Tuning, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		RunRecord: cfg.RunRecord, Epoch: m.epochs.Current().GetNumber(), Fatal: func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
-		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Oracle: m.rounds, MayQuote: rewind.MayQuote,
+		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Oracle: m.rounds, MayQuote: rewind.MayQuote, Withheld: cfg.Withheld,
 	})
 	if err != nil {
 		m.jobs.Close()

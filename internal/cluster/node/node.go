@@ -65,6 +65,8 @@ type Config struct {
 	Loop sched.Loop
 	// RunRecord, if set, lets the node rejoin by itself after a crash of its process.
 	RunRecord runrecord.Record
+	// Withheld is store.Config's.
+	Withheld func() time.Duration
 	// Usage, if set, measures the process.
 	Usage func() (cpuSeconds float64, peakMemory uint64)
 	// CertExpires, if set, returns when the node's certificate runs out.

@@ -55,7 +55,9 @@ type machine struct {
 	disk    *disk.Disk
 	// Syncs of the Raft log take extraSync longer, and none ends before stalledUntil.
 	extraSync, stalledUntil time.Duration
-	life                    *life // nil while it is down
+	// withheld is how much of each second's CPU its kernel says that the hypervisor has kept. It slows nothing.
+	withheld time.Duration
+	life     *life // nil while it is down
 	// original is a process that runs on at the address, on the disk that this machine's was cloned from.
 	original *life
 	// remains is set from when its process is killed until it starts another or loses power.
@@ -175,7 +177,7 @@ func (c *cluster) start(m *machine) {
 	config := node.Config{
 		Runtime: p, FS: m.disk, Dir: dataDir, RunRecord: l.record, Logger: c.nodeLogger(m, l), Address: m.address, Zone: m.zone, Version: "simulated",
 		Join: c.joinList(m), Memory: 4 << 20, Simulated: true, Network: l.endpoint, SendPacket: l.endpoint.SendPacket,
-		Usage: func() (float64, uint64) { return 0, 0 }, Loop: l.loop, Fatal: fatal, Backups: c.openVault(m, l),
+		Usage: func() (float64, uint64) { return 0, 0 }, Withheld: func() time.Duration { return m.withheld }, Loop: l.loop, Fatal: fatal, Backups: c.openVault(m, l),
 	}
 	l.booting.Go(func() {
 		n, err := node.Start(config)

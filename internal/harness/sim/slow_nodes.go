@@ -18,6 +18,11 @@ func (c *cluster) slowDisk(m *machine) (undo func()) {
 	return func() { m.extraSync = 0 }
 }
 
+func (c *cluster) withholdCPU(m *machine) (undo func()) {
+	m.withheld = 900 * time.Millisecond
+	return func() { m.withheld = 0 }
+}
+
 func (c *cluster) lossyLinks(m *machine) (undo func()) { return c.network.Lossy(m.address, 4) }
 
 func (c *cluster) delayedLinks(m *machine) (undo func()) {

@@ -11,7 +11,7 @@ import (
 )
 
 var slownesses = map[string]func(*cluster, *machine) func(){
-	"disk": (*cluster).slowDisk, "loss": (*cluster).lossyLinks, "delay": (*cluster).delayedLinks,
+	"disk": (*cluster).slowDisk, "loss": (*cluster).lossyLinks, "delay": (*cluster).delayedLinks, "cpu": (*cluster).withholdCPU,
 }
 
 // evenlyLed is a calm cluster in which every node leads some.
@@ -91,6 +91,7 @@ func TestEvenlySlowClusterKeepsItsLeaders(t *testing.T) {
 			}
 			return func() {}
 		},
+		"cpu":   (*cluster).withholdCPU,
 		"delay": func(c *cluster, m *machine) func() { return c.slowDown(m, 50*time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {

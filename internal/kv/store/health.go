@@ -153,7 +153,11 @@ func (s *Store) checkHealth() {
 	if s.noteElections(); s.now() < s.loop.bulkUntil || min(s.state.Lag, s.loop.neighboursLag()) > lease.Interval {
 		h.judge.NoteBacklog(s.now())
 	}
-	h.judge.Tick(s.now())
+	var steal time.Duration
+	if s.cfg.Withheld != nil {
+		steal = s.cfg.Withheld()
+	}
+	h.judge.Tick(s.now(), steal)
 	var found *ailment
 	if why := h.judge.Why(); why != "" {
 		found = &ailment{leadNothing, "is slow: " + why}

@@ -82,6 +82,8 @@ type Config struct {
 	NewLife func()
 	// NeighbourSilent, if set, is told when a neighbour has missed two heartbeats. It must not block.
 	NeighbourSilent func()
+	// Withheld, if set, returns for how much of a second the hypervisor has lately withheld the CPU. It must not block.
+	Withheld func() time.Duration
 	// NewRangeID returns an id that no range has had.
 	NewRangeID func(context.Context) (uint64, error)
 	// DoubtMislaid sets the UnsureUntil of mislaid span deletes that rewinds should perhaps have switched.

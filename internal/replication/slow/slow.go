@@ -1,7 +1,7 @@
-// Package slow judges whether a node's disk or network is much slower than its neighbours'. It has no clock,
+// Package slow judges whether a node's disk, network or machine is much slower than its neighbours'. It has no clock,
 // task or I/O of its own, and no answer's rightness depends on it.
 //
-// A node takes three measures of itself each second, and its heartbeats carry a figure for each. It is slow
+// A node takes four measures of itself each second, and its heartbeats carry a figure for each. It is slow
 // once it has for some seconds been several times worse than most neighbours. So a cluster that is
 // evenly slow or overloaded has no slow node, and one long stall makes none.
 package slow
@@ -26,8 +26,12 @@ const (
 	roundTrip
 	// stalls is for how much of a second a link's heartbeats were overdue, as they are after a loss.
 	stalls
+	// withheld is for how much of a second the hypervisor kept the machine's cores from it. The others come and go with the node's load.
+	withheld
 	measures
 )
+
+func (m measure) ofLinks() bool { return m == roundTrip || m == stalls }
 
 // measured describes each measure.
 var measured = [measures]struct {
@@ -53,6 +57,11 @@ var measured = [measures]struct {
 		(*series).cappedMean, (*series).cappedMean, 80 * time.Millisecond, 0,
 		"its network stalls for at least %v a second, against %v for its neighbours, as if it lost packets",
 	},
+	// Most such spells end within twenty seconds, and answering them all would move leaders five times as often. See journal/stragglers.md.
+	withheld: {
+		(*series).cappedMean, (*series).cappedMean, 250 * time.Millisecond, 20,
+		"its hypervisor withholds its CPU for %v a second, against %v for its neighbours",
+	},
 }
 
 const (
@@ -71,7 +80,7 @@ const (
 
 // Judge is one node's opinion of itself.
 type Judge struct {
-	disk series
+	disk, cpu series
 	// syncTime and syncSquares sum the microseconds of the syncs since the last Tick, and their squares.
 	syncTime, syncSquares atomic.Int64
 	links                 map[uint32]*link
@@ -112,8 +121,9 @@ func (j *Judge) NoteBacklog(now time.Duration) {
 	j.excused = now + time.Duration(len(series{}))*time.Second
 }
 
-// Tick must be called once a second.
-func (j *Judge) Tick(now time.Duration) {
+// Tick must be called once a second, with the time for which the CPU was withheld in the last.
+func (j *Judge) Tick(now, steal time.Duration) {
+	j.cpu.add(steal)
 	if squares, sum := j.syncSquares.Swap(0), j.syncTime.Swap(0); sum > 0 {
 		j.disk.add(time.Duration(squares/sum) * time.Microsecond)
 	}
@@ -139,7 +149,7 @@ func (j *Judge) Tick(now time.Duration) {
 			j.over[m] = 0
 		}
 		if slow := j.over[m] > measured[m].patience || known && usual > 2*limit; slow && why == "" && !j.mayBeInherited(m, now) {
-			why, j.network = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others)), m != syncs
+			why, j.network = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others)), m.ofLinks()
 		}
 		well = well && (!known || usual <= limit/2)
 	}
@@ -149,7 +159,7 @@ func (j *Judge) Tick(now time.Duration) {
 // mayBeInherited reports whether a bad figure could come from a backlog, or the load that a neighbour has just shed. Heartbeats
 // wait for a busy node, so one load could otherwise make each node slow in turn, until the last led everything.
 func (j *Judge) mayBeInherited(m measure, now time.Duration) bool {
-	if m == syncs || j.why != "" {
+	if !m.ofLinks() || j.why != "" {
 		return false
 	}
 	for _, l := range j.links {
@@ -194,6 +204,8 @@ func (j *Judge) SlowestSync() time.Duration {
 func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Duration {
 	if m == syncs {
 		return statistic(&j.disk)
+	} else if m == withheld {
+		return statistic(&j.cpu)
 	}
 	var all []time.Duration
 	for _, l := range j.links {
@@ -215,7 +227,7 @@ func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Durat
 func (j *Judge) neighbours(m measure) (figure time.Duration, known bool) {
 	var all []time.Duration
 	for _, l := range j.links {
-		if len(l.figures) > int(m) && (m == syncs || l.figures[roundTrip] > 0) {
+		if len(l.figures) > int(m) && (!m.ofLinks() || l.figures[roundTrip] > 0) {
 			all = append(all, time.Duration(l.figures[m]))
 		}
 	}

@@ -15,7 +15,7 @@ const ms = time.Millisecond
 // node is a judge, and how its machine behaves.
 type node struct {
 	Judge
-	sync, delay time.Duration
+	sync, delay, steal time.Duration
 	// loseEvery loses one in so many of the heartbeats that it sends.
 	loseEvery int
 	// losePerSecond loses so many in a row each second.
@@ -48,7 +48,7 @@ func (c *cluster) run(d time.Duration) (slow string) {
 				}
 			}
 			if a.Synced(a.sync, a.bytes); c.beats%10 == 0 {
-				a.Tick(at)
+				a.Tick(at, a.steal)
 			}
 			if name := string(rune('0' + from)); a.Why() != "" && !strings.Contains(slow, name) {
 				slow += name
@@ -89,7 +89,7 @@ func TestNeighboursThatHaveMeasuredNothingAreNoStandard(t *testing.T) {
 			n.Hear(from, 1, &pb.Heartbeat{Sent: int64(c.now), Pace: &pb.Pace{Returned: int64(c.now - 120*ms), Figures: make([]int64, measures)}}, c.now)
 		}
 		if c.beats%10 == 0 {
-			n.Tick(c.now)
+			n.Tick(c.now, 0)
 		}
 	}
 	if n.Why() != "" {
@@ -242,5 +242,28 @@ func TestBacklogExcusesStallsForAWhileButNoDisk(t *testing.T) {
 	syncing.sync = ms
 	if slow := c.run(30 * time.Second); !strings.Contains(slow, "1") {
 		t.Errorf("after the backlog, the slow nodes are %q", slow)
+	}
+}
+
+func TestOnlyALongSpellOfWithheldCPUMakesANodeSlow(t *testing.T) {
+	c := three()
+	for _, n := range c.nodes {
+		n.steal = 50 * ms
+	}
+	n := c.nodes[1]
+	n.steal = 600 * ms
+	if slow := c.run(20 * time.Second); slow != "" {
+		t.Errorf("after a short spell the slow nodes are %q", slow)
+	}
+	if slow := c.run(15 * time.Second); slow != "1" || !strings.Contains(n.Why(), "withholds its CPU for 600ms a second, against 50ms") {
+		t.Errorf("after a long one they are %q, because %q", slow, n.Why())
+	}
+	n.steal = 300 * ms
+	if c.run(time.Minute); n.Why() == "" {
+		t.Error("it has recovered, though much is still withheld")
+	}
+	n.steal = 50 * ms
+	if c.run(20 * time.Second); n.Why() != "" {
+		t.Errorf("it has not recovered: %s", n.Why())
 	}
 }

@@ -109,7 +109,7 @@ func Start(config Config) (_ *Server, err error) {
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Tuning: config.Tuning, RunRecord: record, Logger: config.Logger,
 		Address: advertise, Listens: acceptsAt(listener), Machine: machineAddresses(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
-		Network: s.pool, SendPacket: s.pool.SendPacket, NoteVersion: s.pool.SetClusterVersion, Loop: s.poller, Usage: usage, CertExpires: certExpires, Fatal: config.Fatal, ThinSlices: config.ThinSlices,
+		Network: s.pool, SendPacket: s.pool.SendPacket, NoteVersion: s.pool.SetClusterVersion, Loop: s.poller, Usage: usage, Withheld: new(stealMeter).withheld, CertExpires: certExpires, Fatal: config.Fatal, ThinSlices: config.ThinSlices,
 	})
 	if err != nil {
 		s.pool.Close()
