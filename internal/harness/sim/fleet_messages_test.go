@@ -18,6 +18,8 @@ import (
 
 var fleetHops = flag.String("fleet-hops", "100us,2ms,10ms", "the latencies at which BenchmarkMessages counts; a hop takes half to twice that")
 
+var fleetCalls = flag.Float64("fleet-calls", 4167, "the calls a second that each node gets in BenchmarkMessages")
+
 // gatherer leaves clients' requests unread until the next beat, as a busy node's poller does.
 type gatherer struct {
 	simnet.Server
@@ -95,7 +97,7 @@ func (f *fleet) offerBilling() *billing {
 	}
 	f.driver.Sleep(4 * time.Second) // while the clients learn routes and connect
 	f.onTheBeat()
-	m.rate = 4167 * float64(f.nodes)
+	m.rate = *fleetCalls * float64(f.nodes)
 	return m
 }
 
@@ -126,6 +128,17 @@ func (f *fleet) countMessages(m *billing, over time.Duration) map[string]float64
 	return counts
 }
 
+// messagesOfEach returns how many each node sends and receives in a second.
+func (f *fleet) messagesOfEach(over time.Duration) (rates []float64) {
+	p := f.countPost()
+	f.driver.Sleep(over)
+	f.network.Watch = nil
+	for _, m := range f.machines {
+		rates = append(rates, float64(p.byAddress[m.address].messages)/over.Seconds())
+	}
+	return rates
+}
+
 // BenchmarkMessages counts what a call costs at the customer's rate. Run it with -benchtime 1x -v -fleet-nodes N.
 func BenchmarkMessages(b *testing.B) {
 	times := func(all []time.Duration) string {
@@ -141,6 +154,7 @@ func BenchmarkMessages(b *testing.B) {
 				counts := f.countMessages(m, 200*time.Millisecond)
 				b.Logf("hops of %s: %.2f = %.2f echoes + %.2f rounds + %.2f replication + %.2f requests; p50 and p99 of a get %s, a put %s, a transfer %s",
 					hop, counts["all"], counts["echoes"], counts["rounds"], counts["replication"], counts["requests"], times(m.gets), times(m.puts), times(m.transfers))
+				b.Logf("a second at the median node and the busiest, with the clients': %s", medianAndMost(f.messagesOfEach(100*time.Millisecond)))
 			}
 			m.stop()
 		})
