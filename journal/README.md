@@ -224,6 +224,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
 - [slice-of-thirty-six](slice-of-thirty-six.md): Credits and the gateway on 36 real servers, through the loss of a zone.
 - [where-the-time-goes](where-the-time-goes.md): The full load and the repair on 300 real servers, phase by phase.
+- [stragglers](stragglers.md): Asking other replicas for the last pages, and why starved nodes cannot all lead nothing.
 - [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes after 0.4.0 cost in speed, availability and formats.
 - [cost-on-twelve-nodes](cost-on-twelve-nodes.md): Why twelve nodes cost more in 0.5.0 than in 0.4.0, and what would win it back.

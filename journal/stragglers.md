@@ -1,0 +1,45 @@
+# Stragglers
+
+**Problem.** [On 300 nodes](where-the-time-goes.md), 43% of a repair's time lay between the answer of the 90th percentile and the last. The last node's host was withholding a median of 61% of its CPU.
+
+## Can such nodes simply lead nothing?
+
+That was my first plan. A [slow node](slow-nodes.md) gives up its leaderships, but its measures saw a loss of CPU only now and then. Node 117 lost about half for three minutes, and led 242 ranges for most of them.
+Worse, a node that leads nothing syncs little and looks well, so it took its leaderships back.
+
+The kernel counts steal time exactly. I replayed rules against each machine's samples, over 460 s. Each step back moves about 270 leaders, and later as many again.
+
+| Rule | Steps back | Nodes that lead nothing | Leaders that lose over half, in a second | The worst leader's loss, in the median second |
+|---|---|---|---|---|
+| None | 0 | 0 | 6.8 | 66% |
+| As run | 44 | 3.6 | 4.5 | 61% |
+| Only steal: the median of 3 s is over 30% | 563 | 73 | 0.2 | 42% |
+| Only steal: the median of 3 s is over 50% | 189 | 22 | 1.1 | 52% |
+| As run, and the mean of 10 s is over 40% | 219 | 23 | 0.9 | 51% |
+| **As run, and that mean is over 25% and four times the neighbours' for 20 s** | 52 | 7.9 | 3.0 | 58% |
+
+**So no rule removes the tail.** The loss moves from machine to machine within seconds, and with a quarter of the nodes stepped back the worst leader still loses 42%.
+The last rule was built, because it costs few more handovers. In the replay it had already taken the leaderships from the three machines that were last in 8 of the 16 wide rounds. It was tuned on those same samples.
+
+It does not see a container that is throttled, or a neighbour in the same kernel. Timing the node's own wake-ups would. That was not built, since I had no samples to set its limit by.
+
+## Asking twice
+
+Any replica gives the same page as of a timestamp that it has closed. So the tail of a reading can be repeated elsewhere. A round that logs cannot.
+
+| Option | Verdict |
+|---|---|
+| Give the late request up, and ask another replica | Not built. Followers close a fresh timestamp only with the next heartbeat, and a page may be late because it is large. Either way the work would begin again. |
+| Ask two replicas from the start | Not built. It doubles the work of a small cluster, whose repair is bound by CPU. |
+| Ask again after a fixed time | Not built. Rounds took from 26 to 400 ms at the median, and a late repair's pages take seconds. |
+| **Ask again once 90% have come, for those that have taken twice their mean** | Chosen (`kv/route/hedge.go`). The first answer stands. A reading of under ten parts is left alone. |
+
+I first allowed only a tenth of a reading's pages to be asked for twice. In 1 seed of 8 in the simulator, pages that were only a little late used that up, and the repair waited 2 s for the slow node. Now the factor doubles with each tenth instead.
+
+In `TestRepairDoesNotWaitForOneNodesPages`, one node of 20 is 2 s late with its pages. The repair takes 0.27 s, and without the change had not ended after 3 s.
+Each of its two readings takes 86 ms where the median node takes 6. The rest is the wait for the followers to close the timestamp.
+
+## What was left alone
+
+- **TLS resumption.** While 995 direct clients began, handshakes took 4% of the nodes' CPU. When they restarted, the median machine was back to normal in 2 s. The other 3 s were probably the starved machines again.
+- **Rationing probes.** With a zone cut off, the median server moved 21,500 packets a second, against 20,400 before. Nothing called for the ration's return.
