@@ -202,10 +202,8 @@ func (j *Judge) SlowestSync() time.Duration {
 // own returns a statistic of one of this node's measures. A slow link has two ends, so the node answers only
 // for what three quarters of its links have in common.
 func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Duration {
-	if m == syncs {
-		return statistic(&j.disk)
-	} else if m == withheld {
-		return statistic(&j.cpu)
+	if local := [measures]*series{syncs: &j.disk, withheld: &j.cpu}[m]; local != nil {
+		return statistic(local)
 	}
 	var all []time.Duration
 	for _, l := range j.links {
