@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -30,7 +31,7 @@ type drillFlags struct {
 	noIncident, ladder, printSplits bool
 	fixes                           bool
 	step, retention                 durationFlag
-	valueSize, memory               sizeFlag
+	valueSize, filler, memory       sizeFlag
 }
 
 func drillCommand(a *app) *cobra.Command {
@@ -75,6 +76,7 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.IntVar(&f.OtherRanges, "other-ranges", 0, "ranges for the rest of the data (default as many as make all ranges alike)")
 	flags.IntVar(&f.Spans, "spans", f.Spans, "separate spans that hold the damage")
 	flags.Var(&f.valueSize, "value-size", "size of each value")
+	flags.Var(&f.filler, "filler", "how much of each value is zeros, which compress")
 	flags.Uint64Var(&f.Seed, "seed", 0, "determines the data and the requests (default random)")
 
 	flags.StringVar(&f.Mix, "mix", f.Mix, "billing or plain")
@@ -99,6 +101,8 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	flags.TimeVar(&f.RewindAt, "rewind-at", time.Time{}, []string{time.RFC3339}, "hold the rewind until this RFC 3339 `time`, to meet a fault from outside")
 	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
 
+	flags.BoolVar(&f.Hard, "hard", false, "overwrite every invoice, repair older scattered damage by tag, then rewind and undo while all workers scan the past")
+	flags.IntVar(&f.Scattered, "scattered", 0, "with --hard, invoices in the scattered damage (default one in 400)")
 	flags.BoolVar(&f.fixes, "fixes", false, "run a service that keeps everything by put, repair a blanked field and a wrong tax with fixes, and audit its books")
 	flags.BoolVar(&f.Ledger, "ledger", false, "run a billing service with JSON invoices and real balances, repair it by tag, and audit its books")
 	flags.StringVar(&f.Transfers, "transfers", f.Transfers, "how transfers change balances: add or update")
@@ -156,13 +160,16 @@ func (f *drillFlags) resolve(flags *pflag.FlagSet, running bool) error {
 		if err := f.resolveFixes(flags); err != nil {
 			return err
 		}
+	} else if f.Hard && !f.noIncident {
+		f.Corrupt = cmp.Or(f.Corrupt, f.Invoices)
+		f.Scattered = cmp.Or(f.Scattered, max(1, f.Corrupt/400))
 	} else if !f.noIncident && !flags.Changed("corrupt") {
 		f.Corrupt = f.Invoices / 2
 	}
 	if f.ladder {
 		f.LadderStep = time.Duration(f.step)
 	}
-	f.ValueSize = int(min(f.valueSize, 1<<30))
+	f.ValueSize, f.Filler = int(min(f.valueSize, 1<<30)), int(min(f.filler, 1<<30))
 	f.Cluster.Settings = &pb.Settings{Retention: time.Duration(f.retention).Microseconds()}
 	if f.memory > 0 {
 		f.Cluster.NodeArgs = func(int) []string { return []string{"--memory", fmt.Sprint(uint64(f.memory))} }

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -22,12 +23,16 @@ const (
 
 // pin returns the present, which stays readable until unpin however short the retention is.
 func (d *drill) pin(ctx context.Context) (at client.Timestamp, unpin func(), err error) {
-	name := fmt.Sprintf("drill-%d", d.Seed)
+	return d.pinAs(ctx, fmt.Sprintf("drill-%d", d.Seed), 0)
+}
+
+// pinAs is pin under a name, of a time that is still readable. 0 is the present.
+func (d *drill) pinAs(ctx context.Context, name string, from client.Timestamp) (at client.Timestamp, unpin func(), err error) {
 	at, err = team.Lead(ctx, d.team, func() (client.Timestamp, error) {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute) // outlasts a failover, whatever the requests' timeout
 		defer cancel()
 		now, err := d.Client.Now(ctx)
-		if err == nil {
+		if now = cmp.Or(from, now); err == nil {
 			_, err = d.Client.Pin(ctx, name, []client.Span{d.everything()}, now, pinTTL)
 		}
 		return now, err

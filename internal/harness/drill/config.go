@@ -63,6 +63,9 @@ type Config struct {
 	Untagged               bool // only a predicate picks out the damage, and the preview is audited
 	Chained                bool // each invoice builds on its tenant's last
 
+	// Hard runs the story of hard.go, which is for more data than one client can read.
+	Hard bool
+
 	Filtered   bool         // repair only the bad deploy's writes
 	RepairOnly bool         // leave out the undo and the second rewind
 	Kill       bool         // kill a node during the as-of read, and the coordinator during the rewind
@@ -128,6 +131,10 @@ func (c Config) Check() error {
 		return errors.New("restarting the clients needs at least two: give --clients")
 	case c.Duration <= 0 || c.NewClients < 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.LadderLimit <= 0 || c.Warmup < 0:
 		return errors.New("durations must be positive")
+	case c.Hard && (c.Ledger || c.Kill || c.Filtered || c.RepairOnly || c.Spans > 1 || !c.RewindAt.IsZero()):
+		return errors.New("the hard case takes none of --ledger, --kill, --filtered, --repair-only, --spans and --rewind-at")
+	case c.Hard != (c.Scattered > 0):
+		return errors.New("the hard case needs some scattered damage, and no other drill has any")
 	case c.Corrupt == 0 && (c.Kill || c.Filtered || c.RepairOnly || c.Split || !c.RewindAt.IsZero()):
 		return errors.New("killing, splitting, filtering and timing the rewind are parts of the incident, and this run has none")
 	}

@@ -108,6 +108,9 @@ func (d *drill) run(ctx context.Context) error {
 		return err
 	}
 	incident, verify := d.incident, d.verifyEverything
+	if d.Hard {
+		incident = d.hardCase
+	}
 	if d.Ledger {
 		l, err := d.prepareLedger(ctx)
 		if err != nil {
@@ -247,6 +250,13 @@ func (d *drill) withWrongAnswers(err error) error {
 
 func (d *drill) tell(format string, args ...any) {
 	d.Tell(fmt.Sprintf("%6.1fs  %s", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...)))
+}
+
+// finished tells when this worker's share of some work was done, so that the slowest of a team can be found.
+func (d *drill) finished(work string) {
+	if d.Workers > 1 {
+		d.tell("Worker %d finished %s at %s.", d.Worker, work, time.Now().UTC().Format("15:04:05.0"))
+	}
 }
 
 // every calls f at an interval until stop is called. stop waits for a call in progress.

@@ -42,8 +42,7 @@ func (d *drill) find(ctx context.Context, plan client.RewindPlan, firstBad int64
 	if err := d.decide(ctx, d.data.Damaged, max(found.Preview.At, found.Diff.At)); err != nil {
 		return plan, err
 	}
-	effect, err := d.effect(ctx, record.Rewind{To: int64(found.To), At: found.Preview.At + 1, Only: record.BadDeploy})
-	if err != nil {
+	if err := d.checkPreview(ctx, found.Preview, record.Rewind{To: int64(found.To), Only: record.BadDeploy}); err != nil {
 		return plan, err
 	}
 	counts, err := team.Exchange(ctx, d.team, d.record.Differing(int64(found.To), found.Diff.At))
@@ -54,10 +53,19 @@ func (d *drill) find(ctx context.Context, plan client.RewindPlan, firstBad int64
 	for _, n := range counts {
 		differing += n
 	}
-	d.record.Check(found.Preview.Keys == effect.Changed && found.Preview.Conflicts == effect.Conflicts,
-		"the preview counts %d keys and %d conflicts, want %d and %d", found.Preview.Keys, found.Preview.Conflicts, effect.Changed, effect.Conflicts)
 	d.record.Check(found.Diff.Keys == differing, "the diff counts %d keys, want %d", found.Diff.Keys, differing)
 	return plan, nil
+}
+
+// checkPreview judges a preview's counts, once the record is definite up to its time.
+func (d *drill) checkPreview(ctx context.Context, preview totals, meaning record.Rewind) error {
+	meaning.At = preview.At + 1
+	effect, err := d.effect(ctx, meaning)
+	if err == nil && d.team.Leads() {
+		d.record.Check(preview.Keys == effect.Changed && preview.Conflicts == effect.Conflicts,
+			"the preview counts %d keys and %d conflicts, want %d and %d", preview.Keys, preview.Conflicts, effect.Changed, effect.Conflicts)
+	}
+	return err
 }
 
 func (d *drill) investigate(ctx context.Context, plan client.RewindPlan, firstBad int64) (findings, error) {
@@ -76,14 +84,20 @@ func (d *drill) investigate(ctx context.Context, plan client.RewindPlan, firstBa
 	}
 	d.tell("The diff shows %s changed since then, in %s.", text.Count(diff.Total.Keys(), "key"), report.Duration(r.DiffS))
 
+	preview, err := d.preview(ctx, plan)
+	return findings{plan.To, preview, totalsOf(diff)}, err
+}
+
+func (d *drill) preview(ctx context.Context, plan client.RewindPlan) (totals, error) {
+	r := &d.report.Repair
 	preview, err := timed(&r.PreviewS, func() (*client.Preview, error) { return d.Client.Preview(ctx, plan) })
 	if err != nil {
-		return findings{}, fmt.Errorf("preview: %w", err)
+		return totals{}, fmt.Errorf("preview: %w", err)
 	}
 	preview.Close()
 	d.tell("The preview of undoing only that tag shows %s and %s, in %s.",
 		text.Count(preview.Total.Keys(), "key"), text.Count(preview.Total.Conflicts, "conflict"), report.Duration(r.PreviewS))
-	return findings{plan.To, totalsOf(preview.Summary), totalsOf(diff)}, nil
+	return totalsOf(preview.Summary), nil
 }
 
 // activityOf charts all the writes to some spans, and returns one tag's line.

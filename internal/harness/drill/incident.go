@@ -75,6 +75,7 @@ func (d *drill) deploy(ctx context.Context) (int64, error) {
 	bulk, stop := d.bulk("damaged", d.DeployRate)
 	first, err := d.checked.Deploy(ctx, bulk)
 	stop()
+	d.finished("the deploy")
 	if err != nil {
 		return 0, fmt.Errorf("the bad deploy: %w", err)
 	}
@@ -184,7 +185,7 @@ func (d *drill) rewind(ctx context.Context, phase string, seconds *float64, verb
 // timeRewind runs a plan, killing its coordinator if asked to. It calls visible as soon as the rewind is,
 // and returns once the fences are gone and a killed node is back.
 func (d *drill) timeRewind(ctx context.Context, kill bool, seconds *float64, plan client.RewindPlan, visible func(client.Rewind)) (client.Rewind, error) {
-	ctx, cancel := context.WithTimeout(ctx, rewindTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(rewindTimeout, d.inProportion()))
 	defer cancel()
 	run, revive := d.Client.Rewind, func() error { return nil }
 	if kill {
@@ -221,14 +222,20 @@ func (d *drill) enterInRecord(ctx context.Context, done rewound) error {
 	return nil
 }
 
+// inProportion is the patience for work that grows with the damage.
+func (d *drill) inProportion() time.Duration {
+	return time.Duration(d.data.Harmed()) * 100 * time.Microsecond
+}
+
 // awaitSettling keeps the incident open while replicas settle the rewind, so that its latency includes
 // that work. It gives up after the length of the calm, or a time that grows with the damage.
 func (d *drill) awaitSettling(ctx context.Context, done rewound) error {
-	limit := max(d.Duration, time.Duration(d.data.Harmed())*100*time.Microsecond)
+	limit := max(d.Duration, d.inProportion())
 	defer d.Progress(func() string { return "replicas are settling the rewind" })()
 	for start := time.Now(); time.Since(start) < limit; {
 		if d.usage.settled(ctx) {
 			d.report.SettleS = report.Seconds(time.Since(done.visible))
+			d.tell("Every replica had settled it after %s.", report.Duration(d.report.SettleS))
 			return nil
 		}
 		if err := traffic.Sleep(ctx, 200*time.Millisecond); err != nil {

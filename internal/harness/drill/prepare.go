@@ -59,8 +59,8 @@ type agreement struct {
 
 // shared lists the options on which the order of the team's meetings, or the data, depends.
 func (d *drill) shared() string {
-	return fmt.Sprintf("%+v Mix:%s Rate:%v Duration:%v Ladder:%v Limit:%v OfPeak:%v Filtered:%v RepairOnly:%v Checksum:%v NewClients:%v HotKeyCap:%v Ledger:%v Dependents:%v Untagged:%v",
-		d.Shape, d.Mix, d.Rate, d.Duration, d.LadderStep, d.LadderLimit, d.OfPeak, d.Filtered, d.RepairOnly, d.Checksum, d.NewClients, d.HotKeyCap, d.Ledger, d.Dependents, d.Untagged)
+	return fmt.Sprintf("%+v Mix:%s Rate:%v Duration:%v Ladder:%v Limit:%v OfPeak:%v Filtered:%v RepairOnly:%v Checksum:%v NewClients:%v HotKeyCap:%v Ledger:%v Dependents:%v Untagged:%v Hard:%v",
+		d.Shape, d.Mix, d.Rate, d.Duration, d.LadderStep, d.LadderLimit, d.OfPeak, d.Filtered, d.RepairOnly, d.Checksum, d.NewClients, d.HotKeyCap, d.Ledger, d.Dependents, d.Untagged, d.Hard)
 }
 
 // split makes the ranges that are missing.
@@ -144,6 +144,7 @@ func (d *drill) load(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("loading: %w", err)
 	}
+	d.finished("the load")
 	err = d.team.Meet(ctx)
 	d.report.LoadS = report.Seconds(time.Since(start))
 	return err

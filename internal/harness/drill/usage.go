@@ -66,7 +66,7 @@ func (u *usage) ask(ctx context.Context) []client.NodeStatus {
 // settled reports whether every replica has replaced its markers with versions.
 func (u *usage) settled(ctx context.Context) bool {
 	answers := u.ask(ctx)
-	return len(answers) > 0 && !slices.ContainsFunc(answers, func(s client.NodeStatus) bool { return s.Markers > 0 })
+	return len(answers) >= max(1, len(u.nodes())) && !slices.ContainsFunc(answers, func(s client.NodeStatus) bool { return s.Markers > 0 })
 }
 
 func (u *usage) nodes() []report.Node {

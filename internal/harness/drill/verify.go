@@ -72,6 +72,9 @@ func (d *drill) rows(name string, in func(dataset.Key) bool, part []dataset.Inte
 			if len(part) > 0 {
 				_, err = d.store.scan(ctx, d.spans(part), options, func(row traffic.Row) { d.checked.Take(answer, row) })
 			}
+			if d.Hard && err == nil {
+				d.finished("reading " + name)
+			}
 			return err
 		},
 	}
@@ -92,7 +95,12 @@ func (d *drill) changes(done rewound) question {
 }
 
 // examine asks some questions at once, judges the answers, and returns the digest of the last.
-func (d *drill) examine(ctx context.Context, questions ...question) (digest record.Digest, err error) {
+func (d *drill) examine(ctx context.Context, questions ...question) (record.Digest, error) {
+	return d.ask(ctx, questions...)()
+}
+
+// ask is examine, which goes on in the background until judge is called.
+func (d *drill) ask(ctx context.Context, questions ...question) (judge func() (record.Digest, error)) {
 	var answers []*record.Answer
 	group, asking := errgroup.WithContext(ctx)
 	for _, q := range questions {
@@ -105,11 +113,13 @@ func (d *drill) examine(ctx context.Context, questions ...question) (digest reco
 			return nil
 		})
 	}
-	err = group.Wait()
-	for i := 0; i < len(questions) && err == nil; i++ {
-		digest, err = d.audit(ctx, questions[i], answers[i])
+	return func() (digest record.Digest, err error) {
+		err = group.Wait()
+		for i := 0; i < len(questions) && err == nil; i++ {
+			digest, err = d.audit(ctx, questions[i], answers[i])
+		}
+		return digest, err
 	}
-	return digest, err
 }
 
 // audit judges the answer to a question, and returns the digest of all its parts.

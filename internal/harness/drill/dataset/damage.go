@@ -14,6 +14,15 @@ const (
 	Created
 )
 
+const sparedSlot = 6
+
+// Stray reports whether k is one of the Scattered invoices. The bad deploy spares those.
+func (d *Set) Stray(k Key) bool {
+	account, slot, ok := d.invoiceOf(k)
+	n := Key(d.Scattered)
+	return ok && slot == sparedSlot && account < d.width && (account+1)*n/d.width > account*n/d.width
+}
+
 // Damaged reports whether k is inside the damaged spans.
 func (d *Set) Damaged(k Key) bool {
 	account, _, ok := d.invoiceOf(k)
@@ -28,7 +37,7 @@ func (d *Set) Harm(k Key) Harm {
 	switch _, slot, _ := d.invoiceOf(k); slot {
 	case 3:
 		return Deleted
-	case 6:
+	case sparedSlot:
 		return Spared
 	case InvoicesPerAccount:
 		return Created

@@ -40,6 +40,8 @@ type Shape struct {
 	Corrupt   int // rounded up to the same number of whole accounts in each span
 	Spans     int // how many separate spans hold the damage
 	ValueSize int
+	Filler    int // bytes at the end of each value that are zero, and so compress
+	Scattered int // invoices that an earlier deploy damages, evenly spread over the damaged spans
 	Workers   int
 }
 
@@ -87,8 +89,10 @@ func (s Shape) check(worker int) error {
 		return fmt.Errorf("cannot corrupt %d of %d invoices", s.Corrupt, s.Invoices)
 	case s.Spans < 1 || s.Spans > maxInvoices:
 		return errors.New("the damage needs at least one span")
-	case s.ValueSize < minValue:
-		return fmt.Errorf("a value needs at least %d bytes", minValue)
+	case s.Filler < 0 || s.ValueSize-s.Filler < minValue:
+		return fmt.Errorf("a value needs at least %d bytes besides its filler", minValue)
+	case s.Scattered < 0 || s.Scattered > 0 && (s.Spans > 1 || s.Scattered > s.Corrupt/InvoicesPerAccount):
+		return errors.New("scattered damage needs one span, and can take at most one invoice of each account there")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package dataset
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -107,24 +108,26 @@ func Mix(x uint64) uint64 {
 
 const step = 0xa0761d6478bd642f
 
-// Value returns what write w puts in k: the masked id, then words that do not compress.
+// Value returns what write w puts in k: the masked id, then words that do not compress, then the filler.
 func (d *Set) Value(k Key, w WriteID) []byte {
 	b := make([]byte, d.ValueSize+8) // room to end on a whole word
 	state := d.keyState(k)
 	binary.LittleEndian.PutUint32(b, uint32(w)^uint32(state))
 	state = Mix(state + uint64(w))
-	for i := 4; i < d.ValueSize; i += 8 {
+	for i := 4; i < d.ValueSize-d.Filler; i += 8 {
 		state += step
 		binary.LittleEndian.PutUint64(b[i:], Mix(state))
 	}
+	clear(b[d.ValueSize-d.Filler:])
 	return b[:d.ValueSize]
 }
 
 // Identify is the inverse of Value. It checks every byte.
 func (d *Set) Identify(k Key, value []byte) WriteID {
-	if len(value) != d.ValueSize {
+	if len(value) != d.ValueSize || bytes.Count(value[d.ValueSize-d.Filler:], []byte{0}) != d.Filler {
 		return Garbled
 	}
+	value = value[:d.ValueSize-d.Filler]
 	state := d.keyState(k)
 	w := WriteID(binary.LittleEndian.Uint32(value) ^ uint32(state))
 	state = Mix(state + uint64(w))

@@ -45,10 +45,10 @@ func Restore(data *dataset.Set, from io.Reader) (*Record, error) {
 	if err := gob.NewDecoder(from).Decode(&s); err != nil {
 		return nil, fmt.Errorf("not a drill's record: %w", err)
 	}
-	s.Shape.Corrupt, s.Shape.Spans = data.Corrupt, data.Spans
+	s.Shape.Corrupt, s.Shape.Spans, s.Shape.Scattered = data.Corrupt, data.Spans, data.Scattered
 	if s.Shape != data.Shape || s.Worker != data.Worker {
-		return nil, fmt.Errorf("it was saved with --worker %d/%d --seed %d --invoices %d --value-size %d --prefix %q",
-			s.Worker, s.Shape.Workers, s.Shape.Seed, s.Shape.Invoices, s.Shape.ValueSize, s.Shape.Prefix)
+		return nil, fmt.Errorf("it was saved with --worker %d/%d --seed %d --invoices %d --value-size %d --filler %d --prefix %q",
+			s.Worker, s.Shape.Workers, s.Shape.Seed, s.Shape.Invoices, s.Shape.ValueSize, s.Shape.Filler, s.Shape.Prefix)
 	}
 	r := New(data)
 	r.lastWrite.Store(s.LastWrite)

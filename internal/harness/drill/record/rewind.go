@@ -106,7 +106,7 @@ func (r *Record) Effect(w Rewind) Effect {
 			switch e.Tag {
 			case Untagged:
 				effect.GoodDiscarded++
-			case BadDeploy:
+			case BadDeploy, EarlyDeploy:
 				effect.BadDiscarded++
 			}
 		}

@@ -68,11 +68,14 @@ type Tag uint32
 
 // The tags that the drill can meet, besides those of rewinds.
 const (
-	Untagged   Tag = 0
-	BadDeploy  Tag = 1
-	foreignTag Tag = math.MaxUint32
+	Untagged  Tag = 0
+	BadDeploy Tag = 1
+	// EarlyDeploy does the scattered damage.
+	EarlyDeploy Tag = foreignTag - 1
+	foreignTag  Tag = math.MaxUint32
 
-	badDeployTag = "deploy-4711"
+	badDeployTag   = "deploy-4711"
+	earlyDeployTag = "deploy-4710"
 )
 
 // RewindTag returns the tag of the versions that a rewind makes.
@@ -85,6 +88,8 @@ func ParseTag(s string) Tag {
 		return Untagged
 	case badDeployTag:
 		return BadDeploy
+	case earlyDeployTag:
+		return EarlyDeploy
 	}
 	if digits, ok := strings.CutPrefix(s, rewindTagPrefix); ok {
 		if id, err := strconv.ParseUint(digits, 10, 31); err == nil {
@@ -100,6 +105,8 @@ func (t Tag) String() string {
 		return ""
 	case BadDeploy:
 		return badDeployTag
+	case EarlyDeploy:
+		return earlyDeployTag
 	case foreignTag:
 		return "(not the drill's)"
 	}

@@ -19,6 +19,7 @@ const (
 	Checksum    = "checksum"
 	Deploy      = "deploy"
 	Find        = "find"
+	LateRepair  = "late repair"
 	Read        = "read"
 	Wait        = "wait"
 	Rewind      = "rewind"
@@ -29,7 +30,7 @@ const (
 )
 
 var (
-	rewinding = []string{Rewind, Undo, RewindAgain}
+	rewinding = []string{LateRepair, Rewind, Undo, RewindAgain}
 	repairing = append([]string{Find, Read, Settle}, rewinding...)
 	incident  = append([]string{Deploy}, repairing...)
 )
@@ -101,6 +102,7 @@ type Repair struct {
 	ActivityS     float64 `json:"activity_s,omitempty"`
 	PreviewS      float64 `json:"preview_s,omitempty"`
 	DiffS         float64 `json:"diff_summary_s,omitempty"`
+	LateRepairS   float64 `json:"late_repair_s,omitempty"` // of the hard case's scattered damage, after its preview
 	ScanRows      int64   `json:"asof_scan_rows"`
 	ScanS         float64 `json:"asof_scan_s"`
 	RewindS       float64 `json:"rewind_s"`

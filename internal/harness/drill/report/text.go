@@ -90,7 +90,7 @@ func (r *Report) repairLines(line func(label, format string, args ...any)) {
 		line("Finding it", "activity %s, preview %s, diff summary %s", Duration(r.ActivityS), Duration(r.PreviewS), Duration(r.DiffS))
 		line("Damaged keys", "%s restored, %s listed as conflicts", text.Number(r.Changed), text.Number(r.Conflicts))
 	}
-	if r.GoodDiscarded > 0 && r.Wrong == 0 {
+	if r.GoodDiscarded > 0 && r.Wrong == 0 && r.LateRepairS == 0 {
 		line("Good writes", "%s discarded, and Ebb listed every one (--filtered discards none)", text.Number(r.GoodDiscarded))
 	} else {
 		line("Good writes", "%s discarded", text.Number(r.GoodDiscarded))
@@ -116,7 +116,10 @@ func (r *Report) ledgerLines(line func(label, format string, args ...any)) {
 }
 
 func (r *Report) rewindLines(line func(label, format string, args ...any)) {
-	if r.UndoS > 0 {
+	if r.LateRepairS > 0 {
+		line("  rewind", "%s (undo %s)", Duration(r.RewindS), Duration(r.UndoS))
+		line("  late, by tag", "activity %s, preview %s, rewind %s", Duration(r.ActivityS), Duration(r.PreviewS), Duration(r.LateRepairS))
+	} else if r.UndoS > 0 {
 		line("  rewind", "%s (undo %s, again %s)", Duration(r.RewindS), Duration(r.UndoS), Duration(r.RewindAgainS))
 	} else {
 		line("  rewind", "%s", Duration(r.RewindS))

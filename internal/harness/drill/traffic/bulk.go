@@ -40,6 +40,11 @@ func (c *Client) Deploy(ctx context.Context, b Bulk) (first int64, err error) {
 	return c.bulk(ctx, b, record.BadDeploy, func(k dataset.Key) bool { return c.Data.Harm(k) != dataset.Spared })
 }
 
+// Scatter overwrites the worker's stray invoices, and returns the timestamp of its first write.
+func (c *Client) Scatter(ctx context.Context, b Bulk) (first int64, err error) {
+	return c.bulk(ctx, b, record.EarlyDeploy, c.Data.Stray)
+}
+
 func (c *Client) bulk(ctx context.Context, b Bulk, tag record.Tag, wanted func(dataset.Key) bool) (int64, error) {
 	var mu sync.Mutex
 	first := int64(math.MaxInt64)
