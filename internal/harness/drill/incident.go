@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/record"
 	"github.com/ebbkv/ebb/internal/harness/drill/report"
 	"github.com/ebbkv/ebb/internal/harness/drill/team"
@@ -73,6 +74,9 @@ func (d *drill) deploy(ctx context.Context) (int64, error) {
 	d.enter(report.Deploy)
 	d.tell("A bad deploy, tagged %s, overwrites, deletes and creates %s.", record.BadDeploy, text.Count(d.data.Harmed(), "invoice"))
 	bulk, stop := d.bulk("damaged", d.DeployRate)
+	if d.Hard { // as an application's transactions, which unlike an import's do not give way to other traffic
+		bulk.Keys, bulk.Width = 3*dataset.InvoicesPerAccount, 4*bulkWidth
+	}
 	first, err := d.checked.Deploy(ctx, bulk)
 	stop()
 	d.finished("the deploy")

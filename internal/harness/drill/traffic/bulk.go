@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -26,6 +27,7 @@ type Bulk struct {
 	Splits   []dataset.Key  // no batch crosses one
 	Rate     float64        // keys a second; 0 for as fast as the store goes
 	Width    int            // batches in flight
+	Keys     int            // in each batch; 0 for as many as suit an import
 	Progress func(keys int) // called with the size of each batch, from any goroutine
 }
 
@@ -51,7 +53,7 @@ func (c *Client) bulk(ctx context.Context, b Bulk, tag record.Tag, wanted func(d
 	group, inner := errgroup.WithContext(ctx)
 	group.SetLimit(b.Width)
 	start, sent := time.Now(), 0
-	for batch := range c.batches(b.Splits, wanted) {
+	for batch := range c.batches(b, wanted) {
 		if b.Rate > 0 {
 			time.Sleep(time.Duration(float64(sent)/b.Rate*float64(time.Second)) - time.Since(start))
 		}
@@ -98,17 +100,17 @@ func WhileBusy(ctx context.Context, f func(context.Context) error) error {
 }
 
 // batches takes one batch from each range in turn, so that all ranges and nodes are busy at once.
-func (c *Client) batches(splits []dataset.Key, wanted func(dataset.Key) bool) iter.Seq[[]record.Change] {
+func (c *Client) batches(b Bulk, wanted func(dataset.Key) bool) iter.Seq[[]record.Change] {
 	var ranges []dataset.Interval
 	rest := c.Data.Fixed()
-	for _, split := range splits {
+	for _, split := range b.Splits {
 		if rest.Contains(split) {
 			ranges, rest.Start = append(ranges, dataset.Interval{Start: rest.Start, End: split}), split
 		}
 	}
 	ranges = append(ranges, rest)
 	rand.New(rand.NewPCG(c.Data.Seed, uint64(c.Data.Worker))).Shuffle(len(ranges), func(i, j int) { ranges[i], ranges[j] = ranges[j], ranges[i] })
-	size := min(batchKeys, max(1, batchBytes/c.Data.ValueSize))
+	size := min(cmp.Or(b.Keys, batchKeys), max(1, batchBytes/c.Data.ValueSize))
 	return func(yield func([]record.Change) bool) {
 		for len(ranges) > 0 {
 			unfinished := ranges[:0]
