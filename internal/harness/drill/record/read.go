@@ -23,7 +23,7 @@ func (r *Record) Floor(k dataset.Key) int64 {
 
 // Newest returns the highest Floor of any key.
 func (r *Record) Newest() (at int64) {
-	r.each(dataset.Any, func(h history) {
+	r.eachUnordered(dataset.Any, func(h history) {
 		v, _ := h.last(h.entries())
 		at = max(at, v.At)
 	})
@@ -45,6 +45,9 @@ func (r *Record) Read(k dataset.Key, floor, at int64, got Version) {
 	var shown *Write
 	if got.At <= at {
 		shown = r.close(h, got)
+	}
+	if !got.Exists() {
+		r.enterDeletions(h, at)
 	}
 	want, until := h.last(h.upTo(at))
 	if matches(got, want) {

@@ -169,7 +169,18 @@ func (r *Record) insert(h history, v Version) {
 
 // each calls f for every key of the worker's for which want is true, in key order.
 func (r *Record) each(want func(dataset.Key) bool, f func(history)) {
-	for index := range r.data.OwnAccounts()*(1+dataset.Slots) + int(r.issued.Load()) {
+	r.eachFrom(0, 1, want, f)
+}
+
+// eachUnordered is each, but goes shard by shard, which misses the processor's caches far less.
+func (r *Record) eachUnordered(want func(dataset.Key) bool, f func(history)) {
+	for first := range shardCount {
+		r.eachFrom(first, shardCount, want, f)
+	}
+}
+
+func (r *Record) eachFrom(index, step int, want func(dataset.Key) bool, f func(history)) {
+	for end := r.data.OwnAccounts()*(1+dataset.Slots) + int(r.issued.Load()); index < end; index += step {
 		if k := r.data.Own(index); want(k) {
 			h := r.lock(k)
 			f(h)

@@ -67,6 +67,14 @@ func TestJudgesSingleAnswers(t *testing.T) {
 		name, wrong string
 		story       func(f fixture)
 	}{
+		{"a scan that shows a deletion while it is being acknowledged", "", func(f fixture) {
+			f.Begin(BadDeploy, Change{f.a, true}).at.Store(20)
+			f.Read(f.a, 0, 25, Version{})
+		}},
+		{"a scan that shows it too early", "want write", func(f fixture) {
+			f.Begin(BadDeploy, Change{f.a, true}).at.Store(20)
+			f.Read(f.a, 0, 19, Version{})
+		}},
 		{"current and past reads", "", func(f fixture) {
 			v := f.put(f.a, Untagged, 20)
 			f.Read(f.a, f.Floor(f.a), 25, v)

@@ -58,7 +58,7 @@ func (r *Record) Hold() { r.held.Store(true) }
 // Apply enters a committed rewind, and judges the reads put off since Hold. Every write that may be
 // below the rewind must have ended, and every Doubt must be settled.
 func (r *Record) Apply(w Rewind) {
-	r.each(r.data.Damaged, func(h history) {
+	r.eachUnordered(r.data.Damaged, func(h history) {
 		if p := w.plan(h); len(p.discarded) > 0 {
 			r.insert(h, Version{w.At, p.restored.Write, w.Tag})
 		}
@@ -95,7 +95,7 @@ func (e *Effect) Add(other Effect) {
 // Effect returns what a rewind does, or would do, to this worker's keys.
 func (r *Record) Effect(w Rewind) Effect {
 	var effect Effect
-	r.each(r.data.Damaged, func(h history) {
+	r.eachUnordered(r.data.Damaged, func(h history) {
 		p := w.plan(h)
 		if p.conflict {
 			effect.Conflicts++
@@ -116,7 +116,7 @@ func (r *Record) Effect(w Rewind) Effect {
 
 // Differing counts this worker's keys in the damaged spans whose value differs between two times.
 func (r *Record) Differing(from, to int64) (n int64) {
-	r.each(r.data.Damaged, func(h history) {
+	r.eachUnordered(r.data.Damaged, func(h history) {
 		before, _ := h.last(h.upTo(from))
 		if after, _ := h.last(h.upTo(to)); before.Write != after.Write {
 			n++

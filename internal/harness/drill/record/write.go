@@ -128,6 +128,16 @@ func (r *Record) close(h history, got Version) *Write {
 	return o.Write
 }
 
+// enterDeletions enters a key's open deletions that are known to have committed by some time. A scan shows one only by leaving the
+// key out, and may be judged while the write has been entered under its first keys alone.
+func (r *Record) enterDeletions(h history, upTo int64) {
+	for key, o := range h.open {
+		if at := o.at.Load(); key.key == h.key && o.deletes && at != 0 && at <= upTo {
+			r.enter(h, o, at)
+		}
+	}
+}
+
 // Doubt is a key with writes of unknown outcome. None of them is at or below Since.
 type Doubt struct {
 	Key   dataset.Key
