@@ -83,7 +83,7 @@ func (fs bufferedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 	if err != nil || !IsDataFile(name) {
 		return file, err
 	}
-	return checkedFile{File: file, name: name, upkeep: fs.upkeep}, nil
+	return checkedFile{File: file, name: name, upkeep: fs.upkeep, runs: &readRuns{pool: &fs.upkeep.runs}}, nil
 }
 
 // checkedFile tests the checksums of large blocks as they are read. Pebble does too, but before it reports one that
@@ -95,15 +95,25 @@ type checkedFile struct {
 	upkeep *upkeep
 	// blobBytes is the size of a blob file. All of its blocks are tested, since Pebble may panic at a bad one.
 	blobBytes int64
+	// runs is nil for a blob file.
+	runs *readRuns
 }
 
 const largeBlock = 64 << 10
 
-func (f checkedFile) ReadAt(p []byte, offset int64) (int, error) {
-	began, fatal := time.Now(), f.upkeep.options.Fatal
+func (f checkedFile) read(p []byte, offset int64) (int, error) {
+	began := time.Now()
 	time.Sleep(f.upkeep.options.ReadDelay)
 	n, err := f.File.ReadAt(p, offset)
 	f.upkeep.reads.note(n, time.Since(began))
+	return n, err
+}
+
+func (f checkedFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	if n = len(p); f.runs == nil || !f.runs.serve(p, offset, f) {
+		n, err = f.read(p, offset)
+	}
+	fatal := f.upkeep.options.Fatal
 	inBlob := offset+int64(len(p)) < f.blobBytes // and not its footer
 	if n < len(p) && errors.Is(err, io.EOF) {
 		return n, corrupt(fatal, f.name, "it has been cut short")

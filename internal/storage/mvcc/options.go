@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -138,6 +139,10 @@ func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 			Enabled: true, MinimumSize: largeValue, MaxBlobReferenceDepth: 100, RewriteMinimumAge: cmp.Or(o.blobAge, blobAge), TargetGarbageRatio: u.blobGarbageRatio(),
 		}
 	}
+	// Tables are read ahead in read_runs.go. The kernel would take up to 16 MB at a time, with every get waiting behind that.
+	p.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	p.Local.ReadaheadConfig.Set(objstorageprovider.NoReadahead, objstorageprovider.NoReadahead)
+	u.runs.size = int(min(o.Memory/32/runBuffers, largestRunBuffer))
 	p.Experimental.SpanPolicyFunc = u.tableEnd
 	if o.ManualFlush {
 		p.FS, p.TargetByteDeletionRate = files, 0

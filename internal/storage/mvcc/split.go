@@ -16,6 +16,12 @@ const maxCuts = 512
 // fewCuts is too few to tell where the newest writes are.
 const fewCuts = 256
 
+// longKey is how much of its first key SplitKey reads before it asks whether there is another.
+const longKey = 4 << 20
+
+// ErrOneKey says that a view is one key's long history, which has not been measured.
+var ErrOneKey = errors.New("the range holds only one key")
+
 // cut is a key, the bytes stored below it, and when it was last written.
 type cut struct {
 	key  []byte
@@ -24,7 +30,7 @@ type cut struct {
 }
 
 // SplitKey returns the key to split the view at, the stored bytes below it and the total. The key is nil
-// if the view holds fewer than two. It reads the whole view.
+// if the view holds fewer than two. It reads the whole view, unless it fails with ErrOneKey.
 //
 // The split halves the bytes, unless the newest writes are all on one side, as with ascending keys. The
 // other side will then not grow, so it gets up to full bytes, or a multiple of that. A full of 0 always halves.
@@ -38,6 +44,7 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 		cuts      []cut
 		last      cut // the start of the present key
 		gap, next uint64
+		asked     = keys.Overlap(r.view.Span, keys.ReceiptKeys()) // it could be split among those
 	)
 	for it.First(); it.Valid(); it.Next() {
 		prefix, at, ok := splitVersion(it.Key())
@@ -48,6 +55,11 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 			last = cut{append(last.key[:0], name...), total, at}
 		}
 		total += uint64(len(it.Key()) + valueSize(it))
+		if !asked && last.left == 0 && total > longKey {
+			if asked = true; r.endsWith(last.key, lower, upper) {
+				return nil, 0, 0, errors.Join(ErrOneKey, it.Close())
+			}
+		}
 		// Keeping the start of each key that reaches the next mark keeps both ends of a huge one.
 		if total > next && last.left > 0 && (len(cuts) == 0 || cuts[len(cuts)-1].left < last.left) {
 			cuts = append(cuts, cut{bytes.Clone(last.key), last.left, last.at})
@@ -71,6 +83,21 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 		}
 	}
 	return r.countReceipts(key, left, total)
+}
+
+// endsWith reports whether a key is surely the last within some bounds.
+func (r *Reader) endsWith(key, lower, upper []byte) bool {
+	it, err := r.clone(lower, upper)
+	if err != nil {
+		return false
+	}
+	var prefix []byte
+	ok := it.Last()
+	if ok {
+		prefix, _, ok = splitVersion(it.Key())
+	}
+	ok = ok && bytes.Equal(nameOf(prefix), key)
+	return it.Close() == nil && ok
 }
 
 // countReceipts corrects a split of the view's versions for its receipts. Those under receipt keys are taken to lie above

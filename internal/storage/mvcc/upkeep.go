@@ -67,6 +67,7 @@ type upkeep struct {
 	blobs   blobRewrites
 	narrow  narrowing
 	reads   readCounts
+	runs    runPool
 
 	failedFlushes, failedCompactions failures
 }
