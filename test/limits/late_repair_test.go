@@ -17,7 +17,9 @@ import (
 )
 
 // blocksRead returns how many blocks of tables the first node has read. Its cache may hide a second scan, but not the first.
+// It goes by bytes, since a scan reads many blocks at a time.
 func (r *rig) blocksRead() int {
+	const blockBytes = 4 << 10 // compressed
 	request, err := http.NewRequestWithContext(r.Context(), http.MethodGet, "http://"+r.Endpoints()[0]+"/metrics", nil)
 	r.must(err)
 	response, err := http.DefaultClient.Do(request)
@@ -25,11 +27,11 @@ func (r *rig) blocksRead() int {
 	defer response.Body.Close()
 	page, err := io.ReadAll(response.Body)
 	r.must(err)
-	_, rest, _ := strings.Cut(string(page), "\nebb_engine_reads_total ")
+	_, rest, _ := strings.Cut(string(page), "\nebb_engine_read_bytes_total ")
 	value, _, _ := strings.Cut(rest, "\n")
-	blocks, err := strconv.ParseFloat(value, 64)
+	size, err := strconv.ParseFloat(value, 64)
 	r.must(err)
-	return int(blocks)
+	return int(size) / blockBytes
 }
 
 // lateRepair damages ten of some keys, writes half of the keys again, and returns the blocks that each step of a repair reads.
