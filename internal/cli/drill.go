@@ -99,6 +99,7 @@ func (f *drillFlags) define(cmd *cobra.Command) {
 	addChoice(cmd, &f.KillIn, "kill-in", "with --kill, the phase in which the coordinator dies", client.Arming, client.Fencing, client.Resolving)
 	flags.BoolVar(&f.Split, "split", false, "split damaged ranges during the rewind")
 	flags.TimeVar(&f.RewindAt, "rewind-at", time.Time{}, []string{time.RFC3339}, "hold the rewind until this RFC 3339 `time`, to meet a fault from outside")
+	flags.DurationVar(&f.SettleWait, "settle-wait", 0, "the longest wait for the rewind to settle (default 100 s for each million damaged invoices)")
 	flags.BoolVar(&f.Checksum, "checksum", false, "under traffic, read all the data as of one time from each replica")
 
 	flags.BoolVar(&f.Hard, "hard", false, "overwrite every invoice, repair older scattered damage by tag, then rewind and undo while all workers scan the past")

@@ -47,6 +47,7 @@ type Config struct {
 	Timeout    time.Duration // for each request
 	Warmup     time.Duration // lets connections open and caches fill
 	Duration   time.Duration // of the calm traffic
+	SettleWait time.Duration // the longest wait for a rewind to settle; 0 for one that suits the damage
 
 	// LadderStep, if set, first finds the peak rate by trying each rate that long, from Rate.
 	// The rest of the drill then runs at the share OfPeak of it.
@@ -129,7 +130,7 @@ func (c Config) Check() error {
 		return fmt.Errorf("there must be 1 to %d clients", maxClients)
 	case c.NewClients > 0 && c.Clients < 2:
 		return errors.New("restarting the clients needs at least two: give --clients")
-	case c.Duration <= 0 || c.NewClients < 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.LadderLimit <= 0 || c.Warmup < 0:
+	case c.Duration <= 0 || c.NewClients < 0 || c.Timeout <= 0 || c.LadderStep < 0 || c.LadderLimit <= 0 || c.Warmup < 0 || c.SettleWait < 0:
 		return errors.New("durations must be positive")
 	case c.Hard && (c.Ledger || c.Kill || c.Filtered || c.RepairOnly || c.Spans > 1 || !c.RewindAt.IsZero()):
 		return errors.New("the hard case takes none of --ledger, --kill, --filtered, --repair-only, --spans and --rewind-at")

@@ -85,6 +85,28 @@ func TestThreeWorkersRepairOnlyTheTag(t *testing.T) {
 	}
 }
 
+func TestTwoWorkersPassTheHardCase(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Options{})
+	reports, errs := make([]*report.Report, 2), make([]error, 2)
+	var workers sync.WaitGroup
+	for worker := range reports {
+		c := small(t)
+		c.Client, c.Worker, c.Workers = connect(t, cluster), worker, 2
+		c.Hard, c.Split, c.Corrupt, c.Scattered, c.Filler = true, true, c.Invoices, 30, 100
+		workers.Go(func() { reports[worker], errs[worker] = Run(t.Context(), c) })
+	}
+	workers.Wait()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+	for _, r := range reports {
+		if s := r.Checksums; r.Wrong > 0 || r.BadDiscarded < 2000 || r.LateRepairS == 0 || r.UndoS == 0 || len(s) != 3 || s[0].Rows != 2000 || s[1].Rows != 2000 {
+			t.Errorf("%v\n%+v\n%+v", r, r.Repair, s)
+		}
+	}
+}
+
 // Ebb lists at most 4 MiB of one key's discarded versions, and counts the rest.
 func TestDiscardedVersionsThatAreOnlyCounted(t *testing.T) {
 	if testing.Short() {

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -232,9 +233,9 @@ func (d *drill) inProportion() time.Duration {
 }
 
 // awaitSettling keeps the incident open while replicas settle the rewind, so that its latency includes
-// that work. It gives up after the length of the calm, or a time that grows with the damage.
+// that work. It gives up after SettleWait, or else the length of the calm, or a time that grows with the damage.
 func (d *drill) awaitSettling(ctx context.Context, done rewound) error {
-	limit := max(d.Duration, d.inProportion())
+	limit := cmp.Or(d.SettleWait, max(d.Duration, d.inProportion()))
 	defer d.Progress(func() string { return "replicas are settling the rewind" })()
 	for start := time.Now(); time.Since(start) < limit; {
 		if d.usage.settled(ctx) {

@@ -33,7 +33,8 @@ func (u *usage) sample(ctx context.Context) report.Usage {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for _, now := range u.ask(ctx) {
+	answers, _ := u.ask(ctx)
+	for _, now := range answers {
 		before := u.latest[now.ID]
 		now.PeakMemory = max(now.PeakMemory, before.PeakMemory)
 		if now.CPUSeconds < before.CPUSeconds { // restarted
@@ -50,7 +51,8 @@ func (u *usage) sample(ctx context.Context) report.Usage {
 	return u.total
 }
 
-func (u *usage) ask(ctx context.Context) []client.NodeStatus {
+// ask returns the answers, and whether every node has given one.
+func (u *usage) ask(ctx context.Context) (_ []client.NodeStatus, all bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	nodes, _ := u.client.Nodes(ctx)
@@ -60,13 +62,14 @@ func (u *usage) ask(ctx context.Context) []client.NodeStatus {
 		asking.Go(func() { answers[i], _ = u.client.NodeStatus(ctx, n.ID) })
 	}
 	asking.Wait()
-	return slices.DeleteFunc(answers, func(s client.NodeStatus) bool { return s.ID == 0 })
+	answers = slices.DeleteFunc(answers, func(s client.NodeStatus) bool { return s.ID == 0 })
+	return answers, len(answers) > 0 && len(answers) == len(nodes)
 }
 
 // settled reports whether every replica has replaced its markers with versions.
 func (u *usage) settled(ctx context.Context) bool {
-	answers := u.ask(ctx)
-	return len(answers) >= max(1, len(u.nodes())) && !slices.ContainsFunc(answers, func(s client.NodeStatus) bool { return s.Markers > 0 })
+	answers, all := u.ask(ctx)
+	return all && !slices.ContainsFunc(answers, func(s client.NodeStatus) bool { return s.Markers > 0 })
 }
 
 func (u *usage) nodes() []report.Node {

@@ -27,6 +27,7 @@ type Bulk struct {
 	Splits   []dataset.Key  // no batch crosses one
 	Rate     float64        // keys a second; 0 for as fast as the store goes
 	Width    int            // batches in flight
+	Patience time.Duration  // with a store that is busy, for each batch; 0 for a minute
 	Keys     int            // in each batch; 0 for as many as suit an import
 	Progress func(keys int) // called with the size of each batch, from any goroutine
 }
@@ -64,7 +65,11 @@ func (c *Client) bulk(ctx context.Context, b Bulk, tag record.Tag, wanted func(d
 			batch[i].Delete = tag == record.BadDeploy && c.Data.Harm(batch[i].Key) == dataset.Deleted
 		}
 		group.Go(func() error {
-			at, err := c.writeBatch(inner, tag, batch)
+			var at int64
+			err := whileBusy(inner, cmp.Or(b.Patience, bulkTimeout), func(ctx context.Context) (err error) {
+				at, err = c.Write(ctx, tag, batch...)
+				return err
+			})
 			if err == nil {
 				mu.Lock()
 				first = min(first, at)
@@ -80,17 +85,13 @@ func (c *Client) bulk(ctx context.Context, b Bulk, tag record.Tag, wanted func(d
 	return first, ctx.Err()
 }
 
-func (c *Client) writeBatch(ctx context.Context, tag record.Tag, batch []record.Change) (at int64, err error) {
-	err = WhileBusy(ctx, func(ctx context.Context) error {
-		at, err = c.Write(ctx, tag, batch...)
-		return err
-	})
-	return at, err
-}
-
 // WhileBusy calls f again after each ErrBusy, such as when the store is behind with compaction, for up to a minute.
 func WhileBusy(ctx context.Context, f func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
+	return whileBusy(ctx, bulkTimeout, f)
+}
+
+func whileBusy(ctx context.Context, patience time.Duration, f func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		if err := f(ctx); !errors.Is(err, ErrBusy) || Sleep(ctx, 200*time.Millisecond) != nil {
