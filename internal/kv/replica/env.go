@@ -70,8 +70,8 @@ type Shared struct {
 	ErasureDoubt ErasureDoubt
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
-	// Overloaded makes leaders refuse users' writes.
-	Overloaded bool
+	// Overloaded and Swamped say how far the engine is behind: see consensus.Group.Pressed.
+	Overloaded, Swamped bool
 	// Settling says which markers the disk has room to settle.
 	Settling Settling
 	// MostDeleted is the most bytes of keys that the disk has room for one range to delete, or 0 for any.

@@ -19,9 +19,9 @@ func (r *Replica) checkRoom(branches [][]*pb.Write) error {
 		err = pb.Errorf(pb.Code_DISK_FULL, "the disk of node %d is full: free some space, delete keys, shorten the retention or add a node", r.group.Fullest())
 	} else if r.group.Cramped(r.env.Node) {
 		err = pb.Errorf(pb.Code_OVERLOADED, "node %d has a full disk, and is handing range %d over", r.env.Node, r.desc.Id)
-	} else if r.env.Overloaded || r.lead.bytes > maxBytesInFlight {
+	} else if r.lead.bytes > maxBytesInFlight {
 		err = r.behind(r.env.Node)
-	} else if node := r.group.Pressed(); node != 0 {
+	} else if node := r.group.Pressed(r.env.Overloaded, r.env.Swamped); node != 0 {
 		err = r.behind(node)
 	}
 	if err != nil {

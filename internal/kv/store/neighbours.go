@@ -201,7 +201,8 @@ func (s *Store) heartbeat() {
 	leases := s.leases
 	s.shared.Window.Advance(s.cfg.Clock.Now(), s.now())
 	s.raiseCeiling(s.cfg.Clock.Physical())
-	s.shared.Overloaded = s.engine.Pressure() >= 1
+	pressure := s.engine.Pressure()
+	s.shared.Overloaded, s.shared.Swamped = pressure >= 1, pressure >= swampedAt
 	if s.now() < s.loop.bulkUntil {
 		s.health.pace.excuse(s.now())
 	}

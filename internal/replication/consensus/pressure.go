@@ -2,13 +2,16 @@ package consensus
 
 import "go.etcd.io/raft/v3"
 
-// Pressed returns a live member for whose sake the leader must refuse users' writes, or 0.
+// Pressed returns a live member for whose sake the leader must refuse users' writes, or 0. It is told how the leader itself fares.
 //
 // A voter that is merely overloaded, as after a restart or a snapshot, holds nobody up while the
-// others make a quorum. It has a way to recover, since it refuses the writes to the ranges that it
-// leads. If that is not enough it becomes swamped, and then every leader waits for it.
-func (g *Group) Pressed() (node uint32) {
-	voters, fit, swamped := 1, 1, false
+// others make a quorum. Once it is swamped, every leader waits for it. The leader is a voter like the others:
+// if it refused sooner, the ranges that it follows could keep it overloaded, and its own would never be written.
+func (g *Group) Pressed(overloaded, swamped bool) (node uint32) {
+	voters, fit := 1, 1
+	if overloaded {
+		node, fit = g.env.Node, 0
+	}
 	for _, f := range g.others {
 		live := f.peer.Holds() && !g.Cramped(f.peer.Node)
 		if !f.voter {

@@ -45,8 +45,17 @@ func TestWhomALeaderWaitsFor(t *testing.T) {
 		"sf": 2, "fs": 3, "so": 2, "ffS": 0, "ooF": 3, "ooff": 0, "ooof": 4, "odof": 4,
 		"fx": 0, "ox": 2, "dx": 3, "sfX": 2,
 	} {
-		if node := leaderOf(followers, pb.Room_AMPLE).Pressed(); node != want {
+		if node := leaderOf(followers, pb.Room_AMPLE).Pressed(false, false); node != want {
 			t.Errorf("%q: waits for node %d, want node %d", followers, node, want)
+		}
+	}
+}
+
+func TestALeaderThatIsBehindRefusesNoSoonerThanItsFollowersLeaders(t *testing.T) {
+	for followers, want := range map[string]uint32{"ff": 0, "ooff": 3, "offf": 0, "": 1, "fd": 1, "of": 2, "sf": 2} {
+		g := leaderOf(followers, pb.Room_AMPLE)
+		if overloaded, swamped := g.Pressed(true, false), g.Pressed(true, true); overloaded != want || swamped != 1 {
+			t.Errorf("%q: waits for node %d if overloaded, want node %d, and for node %d if swamped", followers, overloaded, want, swamped)
 		}
 	}
 }
