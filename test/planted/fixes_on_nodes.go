@@ -33,7 +33,7 @@ func init() {
 			{"storage/query.gather", "Fix: pb.FixOfTag(w.By.Tag) != 0", "Fix: false"},
 		}},
 		{name: "fix: a value stands that was worked out for a transaction that stays", scenario: "TestFixesInStorms", edits: []edit{
-			{"cluster/fix.take", "g.stale || stale && last.put", "false"},
+			{"cluster/fix.load", "k.put && t.staleKeys[k.record]", "false"},
 		}},
 		{name: "fix: a write that a rewind took back counts as on", scenario: "TestFixesInStorms", edits: []edit{
 			{"storage/query.readChain", "w.On = w.On || r.query.Tally", "w.On = true"},

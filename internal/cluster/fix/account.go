@@ -103,7 +103,7 @@ func name(a *pb.FixAccount, key []byte, why *pb.FixConflict) {
 	})
 	if !found && i < namedConflicts {
 		named := why.CloneVT()
-		named.Key = key
+		named.Key = bytes.Clone(key)
 		a.Conflicts = slices.Insert(a.Conflicts, i, named)
 		a.Conflicts = a.Conflicts[:min(len(a.Conflicts), namedConflicts)]
 	}

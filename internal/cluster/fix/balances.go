@@ -3,9 +3,9 @@ package fix
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // balances are the keys that a revert's groups add to. Each gets one version, with a link for every group, so only the coordinator can stage it.
@@ -13,44 +13,38 @@ type balances struct {
 	byKey map[string]*balance
 	// changed has those that must be staged.
 	changed []*balance
+	bytes   int64
 }
 
 type balance struct {
-	key  []byte
-	adds []groupAdd
-	// sum is nil if adds may have changed.
-	sum *sum
+	key []byte
+	// sum has a link for each of groups. If shrunk is set, some of those may no longer go.
+	sum    sum
+	groups []txnRef
 	// holds has its number, if that is known.
-	holds          *pb.KeyChange
-	known, changed bool
+	holds                  *pb.KeyChange
+	known, changed, shrunk bool
 }
 
-type groupAdd struct {
-	group  *pb.FixGroup
-	amount int64
-}
+// Bytes that a balance takes beside its key, and for each link.
+const balanceBytes, linkBytes = 320, 24
 
-// add returns the bytes that a new balance takes.
-func (bs *balances) add(key []byte, g *pb.FixGroup, amount int64) (grown int) {
-	const balanceBytes = 400
+func (bs *balances) add(key []byte, group txnRef, link chain.Link) {
 	b := bs.byKey[string(key)]
 	if b == nil {
 		if b = (&balance{key: bytes.Clone(key)}); bs.byKey == nil {
 			bs.byKey = map[string]*balance{}
 		}
-		bs.byKey[string(key)], grown = b, balanceBytes+2*len(key)
+		bs.byKey[string(key)], bs.bytes = b, bs.bytes+int64(balanceBytes+2*len(key))
 	}
-	b.adds = append(b.adds, groupAdd{g, amount})
-	bs.change(b, true)
-	return grown
+	b.sum.add(link)
+	b.groups, bs.bytes = append(b.groups, group), bs.bytes+linkBytes
+	bs.change(b, false)
 }
 
-// change notes that a balance's number has changed, or its adds.
-func (bs *balances) change(b *balance, adds bool) {
-	if adds {
-		b.sum = nil
-	}
-	if !b.changed {
+// change notes that a balance must be staged again, and whether one of its groups has gone.
+func (bs *balances) change(b *balance, shrunk bool) {
+	if b.shrunk = b.shrunk || shrunk; !b.changed {
 		b.changed, bs.changed = true, append(bs.changed, b)
 	}
 }
@@ -76,16 +70,21 @@ func (bs *balances) read(ctx context.Context, p *pass) error {
 }
 
 // sum works out the balances that have changed, from the groups that still go. It returns the groups whose adds cannot be made.
-func (bs *balances) sum(goes func(*pb.FixGroup) bool) (unfit []*pb.FixGroup) {
+func (bs *balances) sum(goes func(txnRef) bool) (unfit []txnRef) {
 	for _, b := range bs.changed {
-		if b.sum == nil {
-			b.sum, b.adds = new(sum), slices.DeleteFunc(b.adds, func(a groupAdd) bool { return !goes(a.group) })
-			for _, a := range b.adds {
-				b.sum.add(linkOf(a.group, a.amount))
+		if b.shrunk {
+			links, groups := b.sum.links, b.groups
+			b.sum, b.groups, b.shrunk = sum{}, groups[:0], false
+			for _, group := range groups {
+				var l chain.Link
+				if l, links = chain.CutLink(links); goes(group) {
+					b.sum.add(l)
+					b.groups = append(b.groups, group)
+				}
 			}
 		}
-		for i := 0; i < len(b.adds) && !b.sum.fits(b.holds); i++ {
-			unfit = append(unfit, b.adds[i].group)
+		if !b.sum.fits(b.holds) {
+			unfit = append(unfit, b.groups...)
 		}
 	}
 	return unfit
@@ -94,10 +93,10 @@ func (bs *balances) sum(goes func(*pb.FixGroup) bool) (unfit []*pb.FixGroup) {
 // stage follows sum.
 func (bs *balances) stage(ctx context.Context, s *stager) error {
 	for _, b := range bs.changed {
-		if len(b.adds) == 0 {
+		if len(b.groups) == 0 {
 			s.retract(b.key)
 		} else {
-			s.addTo(b.key, b.holds, b.sum)
+			s.addTo(b.key, b.holds, &b.sum)
 		}
 		if err := s.flushIfFull(ctx); err != nil {
 			return err
@@ -107,7 +106,7 @@ func (bs *balances) stage(ctx context.Context, s *stager) error {
 		return err
 	}
 	for _, b := range bs.changed {
-		if b.changed = false; len(b.adds) == 0 {
+		if b.changed = false; len(b.groups) == 0 {
 			delete(bs.byKey, string(b.key))
 		}
 	}

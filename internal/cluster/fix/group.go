@@ -13,14 +13,22 @@ import (
 
 // group is one transaction of a fix: the chosen transactions that go together, and their keys.
 type group struct {
-	members []*pb.FixClaim // one claim of each
-	keys    []groupKey     // in order
+	ref     txnRef
+	members keys.TransactionSet
+	// first is when the earliest of them committed.
+	first int64
+	keys  []groupKey // in order
 	// stale says that some key's value was worked out as if a transaction went that stays.
 	stale bool
 }
 
 type groupKey struct {
-	*pb.FixKey
+	name   []byte
+	record recordRef
+	// exists and size are of what the key is left with. source is nil unless the table has kept it.
+	exists bool
+	size   int
+	source *pb.FixKey
 	// Unless the key is put or deleted, the group takes amount from it.
 	put    bool
 	amount int64
@@ -33,54 +41,41 @@ func shared(k *pb.FixKey) bool {
 	return slices.ContainsFunc(k.Claims, func(c *pb.FixClaim) bool { return c.Count != 1 })
 }
 
-// take adds a claim that goes. The keys must come in order.
-func (g *group) take(k *pb.FixKey, c *pb.FixClaim, isNewMember, stale bool) {
-	if isNewMember {
-		g.members = append(g.members, c)
-	}
-	if n := len(g.keys); n == 0 || g.keys[n-1].FixKey != k {
-		g.keys = append(g.keys, groupKey{FixKey: k})
-	}
-	last := &g.keys[len(g.keys)-1]
-	last.put, last.amount, last.claims = last.put || !c.Add, last.amount+c.Amount, last.claims+1
-	g.stale = g.stale || stale && last.put
-}
-
 // tooLarge reports whether the group is larger than any other transaction may be.
 func (g *group) tooLarge(limits Limits) bool {
 	size := 0
 	for _, k := range g.keys {
-		size += len(k.Key) + int(k.Size)
+		size += len(k.name) + k.size
 	}
 	return len(g.keys) > limits.GroupWrites || size > keys.MaxTxnBytes
 }
 
 // lead returns the first key that the group puts or deletes.
-func (g *group) lead() []byte {
-	return g.keys[slices.IndexFunc(g.keys, func(k groupKey) bool { return k.put })].Key
+func (g *group) lead() groupKey {
+	return g.keys[slices.IndexFunc(g.keys, func(k groupKey) bool { return k.put })]
 }
 
 // write returns what the group does to the key. It adds even if the amounts cancel out, so that the record shows that adds were reversed.
 func (k groupKey) write() write {
-	w := write{key: k.Key, kind: kindOf(k.FixKey), claims: k.claims, size: int(k.Size)}
+	w := write{key: k.name, kind: kindOf(k.exists), claims: k.claims, size: k.size}
 	if !k.put {
 		w.kind, w.amount, w.size = pb.Write_ADD, -k.amount, 0
 	}
 	return w
 }
 
-func kindOf(k *pb.FixKey) pb.Write_Kind {
-	if k.Exists {
+func kindOf(exists bool) pb.Write_Kind {
+	if exists {
 		return pb.Write_PUT
 	}
 	return pb.Write_DELETE
 }
 
 func (g *group) count(a *pb.FixAccount) {
-	countFixed(a, len(g.members))
+	countFixed(a, g.members.Len())
 	for _, k := range g.keys {
 		if countWrite(a, k.write().kind); k.put {
-			for _, w := range k.LaterWriters {
+			for _, w := range k.source.GetLaterWriters() {
 				a.LaterWriters = pb.AddLaterWriter(a.LaterWriters, w)
 			}
 		}
@@ -89,25 +84,12 @@ func (g *group) count(a *pb.FixAccount) {
 
 // wire returns what another reading of the group needs.
 func (g *group) wire() *pb.FixGroup {
-	wire := &pb.FixGroup{First: g.members[0].At, Count: uint32(len(g.keys))}
-	var ids keys.TransactionSet
-	for _, c := range g.members {
-		ids, wire.First = ids.Append(c.Transaction, c.At), min(wire.First, c.At)
-	}
+	wire := &pb.FixGroup{Transactions: slices.Clone(g.members), First: g.first, Count: uint32(len(g.keys)), Writes: make([]byte, 0, 64)}
 	var before []byte
 	for _, k := range g.keys {
-		wire.Writes, before = k.write().append(wire.Writes, before), k.Key
+		wire.Writes, before = k.write().append(wire.Writes, before), k.name
 	}
-	wire.Transactions = sorted(ids)
 	return wire
-}
-
-func wires(groups []*group) []*pb.FixGroup {
-	all := make([]*pb.FixGroup, len(groups))
-	for i, g := range groups {
-		all[i], groups[i] = g.wire(), nil
-	}
-	return all
 }
 
 // unitOf names a group, by its least member.

@@ -1,11 +1,14 @@
 package fix
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // ledger is a coordinator's part in a revert, or in a fix that sets fields. It holds only the transactions of several keys.
@@ -15,15 +18,17 @@ type ledger struct {
 	counts pb.FixAccount
 	// exceptions are a preview's, in no order.
 	exceptions keys.TransactionSet
-	// held is the memory that it has been charged.
-	held int64
+	table      table
+	// held is the memory that it has been charged, of which apart is not for the table.
+	held, apart int64
 
 	// The rest is only for a fix that is staged: see ledger_follow.go.
-	groups   map[uint64]*pb.FixGroup // by each member
+	// given are the groups that workers have solved, and the table has only their members.
+	given    []*pb.FixGroup
 	balances balances
 	// broken groups must be solved again. retracted has the keys of dropped ones that may still be staged.
-	broken    []*pb.FixGroup
-	isBroken  map[*pb.FixGroup]bool
+	broken    []txnRef
+	isBroken  map[txnRef]bool
 	retracted [][]byte
 	// ignored has some busy keys that the fix does not concern.
 	ignored map[string]bool
@@ -33,12 +38,14 @@ func (l *ledger) account() *pb.FixAccount { return l.counts.CloneVT() }
 
 func (l *ledger) close() { l.Charge(-l.held) }
 
-func (l *ledger) charge(grown int64) error {
+// charge brings what the ledger has been charged up to date.
+func (l *ledger) charge() error {
+	grown := l.table.bytes() + l.balances.bytes + l.apart - l.held
 	l.held += grown
 	switch fits := l.Charge(grown); {
-	case l.held > l.Memory:
+	case l.held > min(l.Memory, mostTableBytes):
 		return pb.Errorf(pb.Code_LIMIT, "the fix concerns more transactions of several keys than fit in the %s that a node has for plans: "+
-			"take it in parts by time, the latest first, or name the fields, or give the nodes more memory", text.Bytes(uint64(l.Memory)))
+			"take it in parts by time, the latest first, or name the fields, or give the nodes more memory", text.Bytes(uint64(min(l.Memory, mostTableBytes))))
 	case !fits && grown > 0:
 		return errNoMemory(l.Memory)
 	}
@@ -49,11 +56,11 @@ func (l *ledger) charge(grown int64) error {
 func (l *ledger) take(_ *pb.FixWork, result *pb.FixResult) error {
 	addAccount(&l.counts, result.Account)
 	l.exceptions = append(l.exceptions, result.Exceptions...)
-	grown := int64(2 * len(result.Exceptions))
+	l.apart += int64(2 * len(result.Exceptions))
 	for _, g := range result.Groups {
-		grown += l.add(g)
+		l.add(g)
 	}
-	return l.charge(grown)
+	return l.charge()
 }
 
 // begin reads all of the fix's keys. It serves a preview too.
@@ -61,16 +68,13 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 	if err := p.persist(ctx, func(ctx context.Context, _ int) error { return p.source.next(ctx, nil) }); err != nil {
 		return nil, err
 	}
-	across, open := &solver{account: &l.counts}, int64(0)
+	across := &solver{table: &l.table, account: &l.counts}
 	take := func(work *pb.FixWork, result *pb.FixResult) error {
-		grown := int64(0)
+		l.apart -= across.tangledBytes
 		for _, k := range result.Open {
-			grown += across.add(k)
+			across.add(k)
 		}
-		open += grown
-		if err := l.charge(grown); err != nil {
-			return err
-		}
+		l.apart += across.tangledBytes
 		return l.take(work, result)
 	}
 	tasks, err := p.divide(ctx, p.Spans, p.query())
@@ -82,7 +86,7 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 			watched = append(watched, t.concerned)
 		}
 	}
-	if err == nil && p.needsWhole() && len(across.keys) > 0 {
+	if err == nil && p.needsWhole() && l.table.recordBytes() > 0 {
 		tally := p.query()
 		tally.Tally = true
 		if tasks, err = p.divide(ctx, p.Leave, tally); err == nil {
@@ -92,19 +96,44 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 	if err != nil {
 		return nil, err
 	}
+	l.apart -= across.tangledBytes
 	across.solve(p.needsWhole())
-	going, stale := across.settle(p.Limits)
-	l.exceptions = append(l.exceptions, across.exceptions...)
-	_ = l.charge(-open) // it can only fail for growth
-	if err := p.deal(ctx, pb.Progress_FIXING_ACROSS, p.tasksOf(wires(stale), false), l.take); err != nil || p.staging == nil {
+	var unstaged []unstagedGroup
+	stale := across.settle(p.Limits, func(g *group) {
+		if p.staging != nil {
+			unstaged = append(unstaged, l.enter(g))
+		}
+	})
+	if err := l.take(nil, &pb.FixResult{Exceptions: across.exceptions}); err != nil {
 		return nil, err
 	}
-	result := &pb.FixResult{Groups: wires(going)}
-	if err := l.take(nil, result); err != nil {
+	if err := p.deal(ctx, pb.Progress_FIXING_ACROSS, p.tasksOf(stale, false), l.take); err != nil || p.staging == nil {
 		return nil, err
 	}
-	for i, g := range result.Groups {
-		result.Groups[i] = putsOf(g, nil)
+	slices.SortFunc(unstaged, func(a, b unstagedGroup) int { return cmp.Compare(a.lead, b.lead) }) // as they were read, in runs of one range
+	loadOf := func(i int) load {
+		return load{l.table.key(unstaged[i].lead).name, int(unstaged[i].puts), int(unstaged[i].bytes)}
 	}
-	return watched, l.restage(ctx, p, result.Groups)
+	return watched, l.restage(ctx, p, p.cut(len(unstaged), true, loadOf, func(i int) *pb.FixGroup { return putsOf(l.wire(unstaged[i].ref), nil) }))
+}
+
+// unstagedGroup is one that the coordinator has solved, whose values only the ranges have.
+type unstagedGroup struct {
+	ref         txnRef
+	lead        recordRef
+	puts, bytes int32
+}
+
+// enter makes such a group part of the plan.
+func (l *ledger) enter(g *group) unstagedGroup {
+	l.table.row(g.ref).is |= going
+	u := unstagedGroup{ref: g.ref, lead: g.lead().record}
+	for _, k := range g.keys {
+		if k.put {
+			u.puts, u.bytes = u.puts+1, u.bytes+int32(k.size)
+		} else {
+			l.balances.add(k.name, g.ref, chain.Link{Unit: g.members.Hash(0), Count: uint32(len(g.keys)), Amount: k.write().amount})
+		}
+	}
+	return u
 }

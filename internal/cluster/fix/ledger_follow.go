@@ -20,37 +20,52 @@ import (
 // So groups only shrink. A transaction that has once had to stay is left, even if what held it is taken back meanwhile.
 
 const (
-	// Bytes that a ledger holds for a group beside its encoding, and for each member and add.
-	groupBytes, memberBytes, linkBytes = 160, 48, 48
-	mostIgnored                        = 50_000
+	// givenBytes is what a ledger holds for a worker's group, beside its encoding and its members' rows.
+	givenBytes  = 160
+	mostIgnored = 50_000
 )
 
-// add enters a group whose puts are staged, or are about to be, and returns the bytes that it takes.
-func (l *ledger) add(g *pb.FixGroup) int64 {
-	if l.groups == nil {
-		l.groups, l.isBroken = map[uint64]*pb.FixGroup{}, map[*pb.FixGroup]bool{}
-	}
-	members, size := keys.TransactionSet(g.Transactions), groupBytes+len(g.Writes)
+// add enters a group that a worker has solved, and whose puts are staged.
+func (l *ledger) add(g *pb.FixGroup) {
+	members, ref := keys.TransactionSet(g.Transactions), l.table.len()
 	for i := range members.Len() {
-		l.groups[members.Hash(i)], size = g, size+memberBytes
+		l.table.addRow(txnRow{id: members.Hash(i), claims: recordRef(len(l.given)), group: ref, is: given | grouped})
 	}
+	l.table.row(ref).is |= going
+	l.given, l.apart = append(l.given, g), l.apart+int64(givenBytes+len(g.Writes)+len(g.Transactions))
 	for w := range writesOf(g) {
 		if w.kind == pb.Write_ADD {
-			size += linkBytes + l.balances.add(w.key, g, w.amount)
+			l.balances.add(w.key, ref, linkOf(g, w.amount))
 		}
 	}
-	return int64(size)
 }
 
-func (l *ledger) has(g *pb.FixGroup) bool { return l.groups[unitOf(g)] == g }
+func (l *ledger) has(ref txnRef) bool { return l.table.row(ref).is&going != 0 }
+
+// groupOf returns the group of a transaction, if that goes.
+func (l *ledger) groupOf(txn uint64) (ref txnRef, goes bool) {
+	n, found := l.table.find(txn)
+	if !found || l.table.row(n).is&grouped == 0 {
+		return 0, false
+	}
+	return l.table.row(n).group, l.has(l.table.row(n).group)
+}
+
+func (l *ledger) wire(ref txnRef) *pb.FixGroup {
+	if r := l.table.row(ref); r.is&given != 0 {
+		return l.given[r.claims]
+	}
+	var room [2]groupKey
+	g := group{keys: room[:0]}
+	l.table.load(&g, ref)
+	return g.wire()
+}
 
 // remove takes a group out of the account and of the balances.
 func (l *ledger) remove(g *pb.FixGroup) {
 	addAccount(&l.counts, negated(accountOf(g)))
-	members := keys.TransactionSet(g.Transactions)
-	for i := range members.Len() {
-		delete(l.groups, members.Hash(i))
-	}
+	ref, _ := l.groupOf(unitOf(g))
+	l.table.row(ref).is &^= going
 	for w := range writesOf(g) {
 		if w.kind == pb.Write_ADD {
 			l.balances.change(l.balances.byKey[string(w.key)], true)
@@ -69,9 +84,12 @@ func (l *ledger) drop(g *pb.FixGroup, reason pb.FixReason) {
 	}
 }
 
-func (l *ledger) markBroken(g *pb.FixGroup) {
-	if g != nil && !l.isBroken[g] {
-		l.broken, l.isBroken[g] = append(l.broken, g), true
+func (l *ledger) markBroken(txn uint64) {
+	if l.isBroken == nil {
+		l.isBroken = map[txnRef]bool{}
+	}
+	if ref, goes := l.groupOf(txn); goes && !l.isBroken[ref] {
+		l.broken, l.isBroken[ref] = append(l.broken, ref), true
 	}
 }
 
@@ -95,7 +113,7 @@ func (l *ledger) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) e
 		}
 		if c.Span {
 			spans = append(spans, spanOfChange(c))
-		} else if (b == nil || c.Replaced != nil || len(b.adds) == 0) && !l.ignored[string(c.Key)] {
+		} else if (b == nil || c.Replaced != nil || len(b.groups) == 0) && !l.ignored[string(c.Key)] {
 			spans, changed = append(spans, spanOfChange(c)), append(changed, c.Key)
 		}
 	}
@@ -119,7 +137,7 @@ func (l *ledger) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) e
 		return nil
 	})
 	if err == nil {
-		err = l.restage(ctx, p, l.classify(open))
+		err = l.restage(ctx, p, p.tasksOf(l.classify(open), true))
 	}
 	if err == nil {
 		addAccount(&l.counts, difference)
@@ -130,20 +148,23 @@ func (l *ledger) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) e
 // classify finds the groups of some shared keys that have changed. It returns the puts to refresh, and breaks the groups that need more.
 func (l *ledger) classify(open []*pb.FixKey) (refresh []*pb.FixGroup) {
 	slices.SortFunc(open, func(a, b *pb.FixKey) int { return bytes.Compare(a.Key, b.Key) })
-	var touched []*pb.FixGroup
-	isOpen, isTouched := map[string]bool{}, map[*pb.FixGroup]bool{}
+	var touched []txnRef
+	isOpen, isTouched, wires := map[string]bool{}, map[txnRef]bool{}, map[txnRef]*pb.FixGroup{}
 	for _, k := range open {
 		covered, matters := false, false
 		for _, c := range slices.Backward(k.Claims) {
-			g := l.groups[c.Transaction]
-			switch matters = matters || g != nil; {
-			case g == nil || l.isBroken[g]:
-			case c.State == pb.FixClaim_HELD && len(g.Transactions) == keys.TransactionBytes: // which spares a busy balance its reading
-				l.drop(g, c.Why.GetReason())
-			case c.Add && (c.State != pb.FixClaim_FREE || covered) && !puts(g, k.Key):
-				l.markBroken(g)
-			case !isTouched[g]:
-				touched, isTouched[g] = append(touched, g), true
+			ref, goes := l.groupOf(c.Transaction)
+			if goes && wires[ref] == nil {
+				wires[ref] = l.wire(ref)
+			}
+			switch matters = matters || goes; {
+			case !goes || l.isBroken[ref]:
+			case c.State == pb.FixClaim_HELD && len(wires[ref].Transactions) == keys.TransactionBytes: // which spares a busy balance its reading
+				l.drop(wires[ref], c.Why.GetReason())
+			case c.Add && (c.State != pb.FixClaim_FREE || covered) && !puts(wires[ref], k.Key):
+				l.markBroken(c.Transaction)
+			case !isTouched[ref]:
+				touched, isTouched[ref] = append(touched, ref), true
 			}
 			covered = covered || !c.Add && concerns(c)
 		}
@@ -151,8 +172,8 @@ func (l *ledger) classify(open []*pb.FixKey) (refresh []*pb.FixGroup) {
 			l.ignore(k.Key)
 		}
 	}
-	for _, g := range touched {
-		if part := putsOf(g, func(key []byte) bool { return isOpen[string(key)] }); len(part.Writes) > 0 && l.has(g) && !l.isBroken[g] {
+	for _, ref := range touched {
+		if part := putsOf(wires[ref], func(key []byte) bool { return isOpen[string(key)] }); len(part.Writes) > 0 && l.has(ref) && !l.isBroken[ref] {
 			refresh = append(refresh, part)
 		}
 	}
@@ -169,17 +190,17 @@ func puts(g *pb.FixGroup, key []byte) bool {
 }
 
 // restage refreshes some puts, and then does all else that is due. Any of that may come to a key that has been staged in the round before.
-func (l *ledger) restage(ctx context.Context, p *pass, refresh []*pb.FixGroup) error {
-	err := p.deal(ctx, pb.Progress_FIXING_ACROSS, p.tasksOf(refresh, true), func(_ *pb.FixWork, result *pb.FixResult) error {
+func (l *ledger) restage(ctx context.Context, p *pass, refresh []*task) error {
+	err := p.deal(ctx, pb.Progress_FIXING_ACROSS, refresh, func(_ *pb.FixWork, result *pb.FixResult) error {
 		for _, unit := range result.Broken {
-			l.markBroken(l.groups[unit])
+			l.markBroken(unit)
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	l.broken = slices.DeleteFunc(l.broken, func(g *pb.FixGroup) bool { return !l.has(g) })
+	l.broken = slices.DeleteFunc(l.broken, func(ref txnRef) bool { return !l.has(ref) })
 	solved := len(l.broken) > 0
 	if solved {
 		if err := l.solveAgain(ctx, p); err != nil {
@@ -191,9 +212,9 @@ func (l *ledger) restage(ctx context.Context, p *pass, refresh []*pb.FixGroup) e
 		return err
 	}
 	for unfit := l.balances.sum(l.has); len(unfit) > 0; unfit = l.balances.sum(l.has) {
-		for _, g := range unfit {
-			if l.has(g) {
-				l.drop(g, pb.FixReason_NOT_NUMBER)
+		for _, ref := range unfit {
+			if l.has(ref) {
+				l.drop(l.wire(ref), pb.FixReason_NOT_NUMBER)
 			}
 		}
 	}
@@ -210,7 +231,11 @@ func (l *ledger) solveAgain(ctx context.Context, p *pass) error {
 		return err
 	}
 	staged := &pass{Env: p.Env, Spec: p.Spec, at: p.at, tally: p.tally, staging: p.staging, stage: p.stage, since: max(p.since, 1), fenced: p.fenced}
-	return staged.deal(ctx, 0, p.tasksOf(l.broken, false), func(work *pb.FixWork, result *pb.FixResult) error {
+	broken := make([]*pb.FixGroup, len(l.broken))
+	for i, ref := range l.broken {
+		broken[i] = l.wire(ref)
+	}
+	return staged.deal(ctx, 0, p.tasksOf(broken, false), func(work *pb.FixWork, result *pb.FixResult) error {
 		for _, g := range work.Groups {
 			l.remove(g)
 		}

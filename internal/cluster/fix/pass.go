@@ -46,6 +46,8 @@ type pass struct {
 type task struct {
 	key  []byte
 	work *pb.FixWork
+	// groups, if set, makes those of work once its turn has come.
+	groups func() []*pb.FixGroup
 	// concerned encloses those of its results so far.
 	concerned *pb.Span
 }
@@ -81,29 +83,49 @@ func (p *pass) divide(ctx context.Context, spans []*pb.Span, q *pb.FixQuery) (ta
 	return tasks, err
 }
 
+// load is what reading a group again takes: its writes and their bytes, near its first put or deletion.
+type load struct {
+	lead          []byte
+	writes, bytes int
+}
+
 // tasksOf puts together the groups whose documents are near each other.
-func (p *pass) tasksOf(groups []*pb.FixGroup, refresh bool) (tasks []*task) {
-	type led struct {
+func (p *pass) tasksOf(groups []*pb.FixGroup, refresh bool) []*task {
+	type loaded struct {
 		*pb.FixGroup
-		lead []byte
+		load
 	}
-	all := make([]led, len(groups))
+	all := make([]loaded, len(groups))
 	for i, g := range groups {
-		all[i] = led{g, leadOf(g)}
+		all[i] = loaded{g, load{lead: leadOf(g)}}
+		for w := range writesOf(g) {
+			all[i].writes, all[i].bytes = all[i].writes+1, all[i].bytes+w.size
+		}
 	}
-	slices.SortFunc(all, func(a, b led) int { return bytes.Compare(a.lead, b.lead) })
-	size, bytesRead := 0, 0
-	var bounds *pb.Span
-	for _, g := range all {
-		if bounds == nil || !keys.Contains(bounds, g.lead) || size >= p.Limits.DealtKeys || bytesRead >= workBytes/4 {
-			bounds, size, bytesRead = cmp.Or(p.Router.Directory().Bounds(g.lead), keys.All()), 0, 0
-			tasks = append(tasks, &task{key: g.lead, work: &pb.FixWork{Query: p.query(), Refresh: refresh}})
+	slices.SortFunc(all, func(a, b loaded) int { return bytes.Compare(a.lead, b.lead) })
+	return p.cut(len(all), refresh, func(i int) load { return all[i].load }, func(i int) *pb.FixGroup { return all[i].FixGroup })
+}
+
+// cut makes tasks of runs of n groups.
+func (p *pass) cut(n int, refresh bool, loadOf func(int) load, groupOf func(int) *pb.FixGroup) (tasks []*task) {
+	for end := 0; end < n; {
+		first, sum := end, loadOf(end)
+		bounds := cmp.Or(p.Router.Directory().Bounds(sum.lead), keys.All())
+		for end++; end < n && sum.writes < p.Limits.DealtKeys && sum.bytes < workBytes/4; end++ {
+			next := loadOf(end)
+			if !keys.Contains(bounds, next.lead) {
+				break
+			}
+			sum.writes, sum.bytes = sum.writes+next.writes, sum.bytes+next.bytes
 		}
-		for w := range writesOf(g.FixGroup) {
-			size, bytesRead = size+1, bytesRead+w.size
-		}
-		work := tasks[len(tasks)-1].work
-		work.Groups = append(work.Groups, g.FixGroup)
+		count := end - first
+		tasks = append(tasks, &task{key: sum.lead, work: &pb.FixWork{Query: p.query(), Refresh: refresh}, groups: func() []*pb.FixGroup {
+			groups := make([]*pb.FixGroup, count)
+			for i := range groups {
+				groups[i] = groupOf(first + i)
+			}
+			return groups
+		}})
 	}
 	return tasks
 }
@@ -176,6 +198,10 @@ func (p *pass) persist(ctx context.Context, try func(ctx context.Context, failur
 
 // finish repeats a task's request until all of it is done.
 func (p *pass) finish(ctx context.Context, t *task, take func(*pb.FixWork, *pb.FixResult) error) error {
+	if t.groups != nil {
+		t.work.Groups = t.groups()
+		defer func() { t.work.Groups = nil }()
+	}
 	for spans := t.work.Spans; ; t.key = spans[0].Start {
 		var result *pb.FixResult
 		err := p.persist(ctx, func(ctx context.Context, failures int) error {

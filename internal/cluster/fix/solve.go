@@ -2,8 +2,6 @@ package fix
 
 import (
 	"bytes"
-	"cmp"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -12,87 +10,96 @@ import (
 
 // solver follows the rule across the transactions of some keys. It does no I/O.
 type solver struct {
+	*table
 	account *pb.FixAccount
 	// exceptions has the transactions that stay although some write of theirs is free, in no order.
 	exceptions keys.TransactionSet
-	groups     []*group
-	// again says that the keys are those of groups that have been solved before.
-	again bool
+	// again says that the keys are those of groups that have been solved before, and withValues that groups must have their keys' sources.
+	again, withValues bool
 
-	// keys have the claims that matter, of transactions that do not stand alone.
-	keys []*pb.FixKey
-	txns map[uint64]*txnState
+	// alone are the keys whose one chosen write is all of its transaction, and goes.
+	alone []*pb.FixKey
+	// graph has only the tangled transactions, and contested their free claims on the keys that tangle them.
+	graph     revert.Graph
+	contested []contestedClaim
+	// tangledBytes is about the memory of those two.
+	tangledBytes int64
+	claims       []revert.Claim
+	links        []revert.Link
 }
 
-type txnState struct {
-	claim *pb.FixClaim
-	// seen counts its writes.
-	seen uint32
-	// concerned says that it has a write that is free or held, and free that it has the former.
-	concerned, free, off bool
-	// why is the reason that it stays, and key is a key to show that by.
-	why *pb.FixConflict
-	key []byte
+type contestedClaim struct {
+	key recordRef
+	txn txnRef
 }
 
-// Bytes that a solver holds for a key beside its name, for a claim of that key, and for a transaction.
-const keyBytes, claimBytes, txnBytes = 320, 128, 256
+// Bytes that the graph takes for a transaction, and for each claim or link.
+const tangledTxnBytes, tangledClaimBytes = 64, 20
 
 func concerns(c *pb.FixClaim) bool { return c.State == pb.FixClaim_FREE || c.State == pb.FixClaim_HELD }
 
-// add takes a key, and returns how many more bytes the solver holds.
-func (s *solver) add(k *pb.FixKey) (grown int64) {
+func (s *solver) add(k *pb.FixKey) {
 	if c := k.Claims[0]; len(k.Claims) == 1 && c.Count == 1 {
-		s.addAlone(k, c)
-		return 0
+		if c.Why != nil {
+			keep(s.account, k.Key, c.Why, 1)
+		} else if c.State == pb.FixClaim_FREE {
+			s.alone = append(s.alone, k)
+		}
+		return
 	}
-	if s.txns == nil {
-		s.txns = map[uint64]*txnState{}
-	}
-	matters := false
+	var key recordRef
+	anyPut := false
+	s.claims = s.claims[:0]
 	for _, c := range k.Claims {
-		t := s.txns[c.Transaction]
-		if t == nil {
-			t, grown = &txnState{claim: c}, grown+txnBytes
-			s.txns[c.Transaction] = t
+		n, found := s.find(c.Transaction)
+		if !found {
+			n = s.addRow(txnRow{id: c.Transaction, at: c.At, unseen: int32(c.Count)})
 		}
-		t.seen, t.off, t.free = t.seen+1, t.off || c.State == pb.FixClaim_OFF, t.free || c.State == pb.FixClaim_FREE
-		if matters = matters || concerns(c) || c.State == pb.FixClaim_SKIPPED; concerns(c) {
-			// The lowest key that is held, or else the lowest of all.
-			if order := cmp.Or(compareBools(t.why == nil, c.Why == nil), bytes.Compare(t.key, k.Key)); !t.concerned || order > 0 {
-				t.why, t.key = c.Why, k.Key
+		r := s.row(n)
+		switch r.unseen--; c.State {
+		case pb.FixClaim_OFF:
+			r.is |= hasOff
+		case pb.FixClaim_FREE:
+			r.is |= hasFree
+		case pb.FixClaim_HELD:
+			r.is |= hasHeld
+		case pb.FixClaim_SKIPPED:
+			if !s.again {
+				keep(s.account, k.Key, c.Why, 1)
 			}
-			t.concerned = true
+		}
+		if !concerns(c) {
+			continue
+		} else if key == 0 {
+			key = s.addKey(k, s.withValues)
+		}
+		if s.addClaim(r, key, c); !c.Add {
+			r.is, anyPut = r.is|hasPut, true
+		}
+		s.claims = append(s.claims, revert.Claim{Txn: c.Transaction, Put: !c.Add})
+	}
+	if anyPut && len(s.claims) > 1 || len(k.Links) > 0 {
+		s.tangle(k, key)
+	}
+}
+
+// tangle tells the graph of a key in which one transaction's fate bears on another's.
+func (s *solver) tangle(k *pb.FixKey, key recordRef) {
+	for _, c := range k.Claims {
+		n, _ := s.find(c.Transaction)
+		if r := s.row(n); r.is&tangled == 0 {
+			r.is, s.tangledBytes = r.is|tangled, s.tangledBytes+tangledTxnBytes
+		}
+		if c.State == pb.FixClaim_FREE {
+			s.contested = append(s.contested, contestedClaim{key, n})
 		}
 	}
-	if matters {
-		s.keys, grown = append(s.keys, k), grown+keyBytes+int64(len(k.Key)+claimBytes*len(k.Claims))
+	s.links = s.links[:0]
+	for i := 0; i+1 < len(k.Links); i += 2 {
+		s.links = append(s.links, revert.Link{Later: k.Claims[k.Links[i]].Transaction, Earlier: k.Claims[k.Links[i+1]].Transaction})
 	}
-	return grown
-}
-
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
-}
-
-// addAlone decides the usual key, whose one chosen write is all of its transaction.
-func (s *solver) addAlone(k *pb.FixKey, c *pb.FixClaim) {
-	if c.Why != nil {
-		keep(s.account, k.Key, c.Why, 1)
-	} else if c.State == pb.FixClaim_FREE {
-		room := &struct {
-			group
-			key [1]groupKey
-		}{key: [1]groupKey{{FixKey: k, put: true, claims: 1}}}
-		room.members, room.keys = k.Claims, room.key[:]
-		s.groups = append(s.groups, &room.group)
-	}
+	s.graph.AddKey(s.claims, s.links)
+	s.tangledBytes += tangledClaimBytes * int64(len(s.claims)+len(s.links))
 }
 
 // split divides the keys of a part into those that can be solved by themselves, and those that lead to a transaction with writes elsewhere.
@@ -145,97 +152,100 @@ func split(part []*pb.FixKey) (closed, open []*pb.FixKey) {
 	return closed, open
 }
 
+// isOpen reports whether a row is for the solver to decide.
+func (r *txnRow) isOpen() bool { return r.claims != 0 && r.is&given == 0 }
+
+// reason returns why a transaction stays whatever becomes of others, if it does.
+func (r *txnRow) reason(needsWhole bool) pb.FixReason {
+	switch {
+	case r.is&hasHeld != 0:
+		return pb.FixReason_OVERWRITTEN // or whatever the key says
+	case r.is&hasOff != 0:
+		return pb.FixReason_PARTLY_REWOUND
+	case needsWhole && r.unseen != 0:
+		return pb.FixReason_OUTSIDE
+	case r.is&hasPut == 0:
+		return pb.FixReason_ONLY_ADDS
+	}
+	return pb.FixReason_NO_REASON
+}
+
 // solve follows the last add. It counts the transactions that stay, and groups the others.
 // If needsWhole is set, one stays unless the solver has had all its writes.
 func (s *solver) solve(needsWhole bool) {
-	if len(s.keys) == 0 {
-		return
-	}
-	slices.SortFunc(s.keys, func(a, b *pb.FixKey) int { return bytes.Compare(a.Key, b.Key) })
-	var graph revert.Graph
-	var claims []revert.Claim
-	var links []revert.Link
-	for _, k := range s.keys {
-		claims, links = claims[:0], links[:0]
-		for _, c := range k.Claims {
-			if t := s.txns[c.Transaction]; concerns(c) {
-				t.noteIfPartial(needsWhole)
-				claims = append(claims, revert.Claim{Txn: c.Transaction, Put: !c.Add, Held: t.why != nil})
-			} else if c.State == pb.FixClaim_SKIPPED && !s.again {
-				keep(s.account, k.Key, c.Why, 1)
-			}
-		}
-		for i := 0; i+1 < len(k.Links); i += 2 {
-			links = append(links, revert.Link{Later: k.Claims[k.Links[i]].Transaction, Earlier: k.Claims[k.Links[i+1]].Transaction})
-		}
-		graph.AddKey(claims, links)
-	}
-	graph.Solve()
-	groups := map[uint64]*group{}
-	for _, k := range s.keys {
-		stale := slices.ContainsFunc(k.Claims, func(c *pb.FixClaim) bool { return c.State == pb.FixClaim_FREE && graph.Stays(c.Transaction) })
-		for _, c := range k.Claims {
-			if !concerns(c) {
-				continue
-			}
-			t := s.txns[c.Transaction]
-			isFirst := t.concerned
-			if t.concerned = false; graph.Stays(c.Transaction) {
-				if isFirst {
-					s.stay(t, graph.OnlyAdds(c.Transaction))
-				}
-				continue
-			}
-			g := groups[graph.Group(c.Transaction)]
-			if g == nil {
-				g = new(group)
-				groups[graph.Group(c.Transaction)], s.groups = g, append(s.groups, g)
-			}
-			g.take(k, c, isFirst, stale)
+	for n := range s.len() {
+		if r := s.row(n); r.isOpen() && r.is&tangled != 0 {
+			s.graph.AddKey(append(s.claims[:0], revert.Claim{Txn: r.id, Put: r.is&hasPut != 0, Held: r.reason(needsWhole) != pb.FixReason_NO_REASON}), nil)
 		}
 	}
-	s.keys, s.txns = nil, nil
+	s.graph.Solve()
+	s.others, s.staleKeys = map[txnRef][]txnRef{}, map[recordRef]bool{}
+	for n := range s.len() {
+		r := s.row(n)
+		switch reason := r.reason(needsWhole); {
+		case !r.isOpen():
+		case reason != pb.FixReason_NO_REASON:
+			s.stay(r, reason)
+		case r.is&tangled == 0:
+			r.is, r.group = r.is|grouped, n
+		case s.graph.Stays(r.id): // under a chosen transaction that stays
+			s.stay(r, pb.FixReason_OVERWRITTEN)
+		default:
+			r.is |= grouped
+			if r.group, _ = s.find(s.graph.Group(r.id)); r.group != n {
+				s.others[r.group] = append(s.others[r.group], n)
+			}
+		}
+	}
+	for _, c := range s.contested {
+		if s.row(c.txn).is&grouped == 0 {
+			s.staleKeys[c.key] = true
+		}
+	}
+	s.graph, s.contested, s.tangledBytes = revert.Graph{}, nil, 0
 }
 
-// noteIfPartial gives a transaction a reason to stay if the fix could take back only some of it.
-func (t *txnState) noteIfPartial(needsWhole bool) {
-	switch {
-	case t.why != nil:
-	case t.off:
-		t.why = &pb.FixConflict{Reason: pb.FixReason_PARTLY_REWOUND}
-	case needsWhole && t.seen != t.claim.Count:
-		t.why = &pb.FixConflict{Reason: pb.FixReason_OUTSIDE}
+// stay counts a transaction, and shows it by the lowest key that holds it, or else by the lowest of all.
+func (s *solver) stay(r *txnRow, reason pb.FixReason) {
+	var key, held []byte
+	s.eachClaim(r, func(k groupKey, why []byte) {
+		if key == nil || len(why) > 0 && len(held) == 0 || len(why) > 0 == (len(held) > 0) && bytes.Compare(k.name, key) < 0 {
+			key, held = k.name, why
+		}
+	})
+	why := &pb.FixConflict{Reason: reason}
+	_ = why.UnmarshalVT(held) // addClaim has packed it
+	if keep(s.account, key, why, 1); r.is&hasFree != 0 {
+		s.exceptions = s.exceptions.Append(r.id, r.at)
 	}
 }
 
-func (s *solver) stay(t *txnState, onlyAdds bool) {
-	if t.why == nil && onlyAdds {
-		t.why = &pb.FixConflict{Reason: pb.FixReason_ONLY_ADDS}
-	} else if t.why == nil { // by a chosen transaction that stays
-		t.why = &pb.FixConflict{Reason: pb.FixReason_OVERWRITTEN}
-	}
-	if keep(s.account, t.key, t.why, 1); t.free {
-		s.exceptions = s.exceptions.Append(t.claim.Transaction, t.claim.At)
-	}
-}
-
-// settle counts the groups, and returns those that go. It leaves out of the count those that are stale, since they must be read again.
-func (s *solver) settle(limits Limits) (going, stale []*group) {
-	going = slices.DeleteFunc(s.groups, func(g *group) bool {
+// settle counts the groups, and passes on those that go. Each is valid until the next. It returns those that are stale, since they must be read again.
+func (s *solver) settle(limits Limits, goes func(*group)) (stale []*pb.FixGroup) {
+	g := new(group)
+	decide := func() {
 		switch {
 		case g.stale:
-			stale = append(stale, g)
+			stale = append(stale, g.wire())
 		case g.tooLarge(limits):
-			keep(s.account, g.lead(), &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE}, len(g.members))
-			for _, c := range g.members {
-				s.exceptions = s.exceptions.Append(c.Transaction, c.At)
-			}
+			keep(s.account, g.lead().name, &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE}, g.members.Len())
+			s.exceptions = append(s.exceptions, g.members...)
 		default:
 			g.count(s.account)
-			return false
+			goes(g)
 		}
-		return true
-	})
-	s.groups = nil
-	return going, stale
+	}
+	for _, k := range s.alone {
+		c := k.Claims[0]
+		key := groupKey{name: k.Key, exists: k.Exists, size: int(k.Size), source: k, put: true, claims: 1}
+		*g = group{members: g.members[:0].Append(c.Transaction, c.At), first: c.At, keys: append(g.keys[:0], key)}
+		decide()
+	}
+	for n := range s.len() {
+		if r := s.row(n); r.isOpen() && r.is&grouped != 0 && r.group == n {
+			s.load(g, n)
+			decide()
+		}
+	}
+	return stale
 }

@@ -51,16 +51,41 @@ func TestReasonsToStay(t *testing.T) {
 		pb.FixReason_ONLY_ADDS:      {with(keyWith("a", 2, 1), add), with(keyWith("b", 2, 1), add)},
 		pb.FixReason_TOO_LARGE:      {big("a"), big("b"), big("c"), big("d"), big("e")},
 	} {
-		s := &solver{account: new(pb.FixAccount)}
+		s := &solver{table: new(table), account: new(pb.FixAccount)}
 		for _, k := range part {
 			s.add(k)
 		}
 		s.solve(true)
-		groups, _ := s.settle(NodeLimits)
+		groups := 0
+		s.settle(NodeLimits, func(*group) { groups++ })
 		a := s.account
-		if len(groups) > 0 || a.Kept != 1 || a.Reasons[0].Reason != reason || string(a.Conflicts[0].Key) != "a" || !s.exceptions.Has(1, 1) {
-			t.Errorf("%v: %d groups go, with the account %v and the exceptions %x", reason, len(groups), a, s.exceptions)
+		if groups > 0 || a.Kept != 1 || a.Reasons[0].Reason != reason || string(a.Conflicts[0].Key) != "a" || !s.exceptions.Has(1, 1) {
+			t.Errorf("%v: %d groups go, with the account %v and the exceptions %x", reason, groups, a, s.exceptions)
 		}
+	}
+}
+
+// A third of 2 GiB must hold three million of these, with room to spare for the heap's garbage.
+func TestAnInvoiceAndAnAddTakeLittleMemory(t *testing.T) {
+	const txns, accounts = 100_000, 1000
+	l := new(ledger)
+	s := &solver{table: &l.table, account: &l.counts}
+	for a := range uint64(accounts) {
+		balance := &pb.FixKey{Key: fmt.Appendf(nil, "balance/%05d", a)}
+		for txn := a + 1; txn <= txns; txn += accounts {
+			s.add(keyWith(fmt.Sprintf("invoice/%09d", txn), 2, txn))
+			balance.Claims = append(balance.Claims, &pb.FixClaim{Transaction: txn, At: int64(txn), Count: 2, Add: true, Amount: 100})
+		}
+		s.add(balance)
+	}
+	s.solve(true)
+	s.settle(NodeLimits, func(g *group) { l.enter(g) })
+	if each := (l.table.bytes() + l.balances.bytes) / txns; each > 130 || l.counts.Fixed != txns || l.balances.byKey["balance/00007"].sum.amount != -100*txns/accounts {
+		t.Errorf("each takes %d bytes, and the account is %v", each, &l.counts)
+	}
+	ref, _ := l.groupOf(54_321)
+	if lead := leadOf(l.wire(ref)); string(lead) != "invoice/000054321" {
+		t.Errorf("a transaction has the key %q", lead)
 	}
 }
 

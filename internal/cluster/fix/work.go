@@ -91,7 +91,7 @@ func (w *worker) readSpans(ctx context.Context) error {
 		spans, w.result.Account.Unchanged = rest, w.result.Account.Unchanged+page.FixUnchanged
 		closed, carried = split(append(carried, page.FixKeys...))
 		if stale := w.solve(closed, false); len(stale) > 0 {
-			err = w.replan(ctx, wires(stale))
+			err = w.replan(ctx, stale)
 		}
 		if err == nil {
 			err = w.stager.flush(ctx)
@@ -128,30 +128,29 @@ func hullOf(first, second *pb.Span) *pb.Span {
 }
 
 // solve decides some keys that lead to no others, counts them, and stages the puts that go. It returns the groups that are stale.
-func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*group) {
-	s := &solver{account: w.result.Account, again: again}
+func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*pb.FixGroup) {
+	s := &solver{table: new(table), account: w.result.Account, again: again, withValues: w.stager != nil}
 	for _, k := range closed {
 		s.add(k)
 	}
 	s.solve(false)
-	going, stale := s.settle(w.Limits)
 	if w.stager == nil {
+		stale = s.settle(w.Limits, func(*group) {})
 		w.result.Exceptions = append(w.result.Exceptions, s.exceptions...)
 		return stale
 	}
-	for _, g := range going {
+	return s.settle(w.Limits, func(g *group) {
 		var links []byte
-		if again || shared(g.keys[0].FixKey) {
+		if again || shared(g.keys[0].source) {
 			wire := g.wire()
 			links, w.result.Groups = chain.AppendLink(nil, linkOf(wire, 0)), append(w.result.Groups, wire)
 		}
 		for _, k := range g.keys {
 			if k.put {
-				w.stager.put(k.Key, k.Value, k.Exists, links)
+				w.stager.put(k.source.Key, k.source.Value, k.exists, links)
 			}
 		}
-	}
-	return stale
+	})
 }
 
 // readGroups reads the keys of some groups, as if no other transaction were chosen.
@@ -184,7 +183,7 @@ func (w *worker) replan(ctx context.Context, groups []*pb.FixGroup) error {
 		if err != nil {
 			return err
 		}
-		stale = wires(w.solve(read, true))
+		stale = w.solve(read, true)
 	}
 	if w.Since == 0 {
 		return nil
@@ -240,7 +239,7 @@ func asPlanned(k *pb.FixKey, planned write) bool {
 			free++
 		}
 	}
-	return free == planned.claims && kindOf(k) == planned.kind
+	return free == planned.claims && kindOf(k.Exists) == planned.kind
 }
 
 // follow plans again the first page of some keys that have changed. It leaves those that are shared to the coordinator.

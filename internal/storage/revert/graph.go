@@ -125,16 +125,10 @@ func (g *Graph) join(a, b int32) {
 }
 
 // Stays reports whether a transaction stays. It follows Solve, and is false for one that the Graph was not given.
-// Any number of goroutines may call it, and the two methods below.
+// Any number of goroutines may call it, and Group.
 func (g *Graph) Stays(id uint64) bool {
 	i, known := g.index[id]
 	return known && g.txns[i].stays
-}
-
-// OnlyAdds reports whether a transaction stays because it has no put to revert.
-func (g *Graph) OnlyAdds(id uint64) bool {
-	i, known := g.index[id]
-	return known && !g.txns[i].put
 }
 
 // Group names the group of a transaction that goes, by its least member.
