@@ -8,6 +8,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,10 +32,13 @@ var (
 	fixRows    = flag.Int("fix-rows", 3_000_000, "how many invoices BenchmarkFix repairs")
 	fixNodes   = flag.Int("fix-nodes", 12, "how many nodes of two cores it starts")
 	fixRate    = flag.Int("fix-rate", 6000, "how many other requests a second it sends, of which a fifth update an invoice")
-	fixProfile = flag.String("fix-profile", "", "a command to start beside each step, with the step's name in $1 and a node's address in $2")
+	fixProfile = flag.String("fix-profile", "", "a command to start beside each step, with the step's name in $1 and the nodes' addresses after it")
 )
 
 func invoiceKey(n int) []byte { return fmt.Appendf(nil, "invoice/%09d", n) }
+
+// customerKey gives a tenth of the invoices to one customer.
+func customerKey(n int) []byte { return fmt.Appendf(nil, "balance/%05d", min(n%10, 1)*(n*7919%100_000)) }
 
 // invoiceValue returns about 300 bytes.
 func invoiceValue(n int, blank bool, reminders int) []byte {
@@ -72,6 +77,9 @@ type bystanders struct {
 	mu            sync.Mutex
 	gets, updates []time.Duration
 	failed        int
+	// pays has each update add to the invoice's balance too, and paid counts those.
+	pays bool
+	paid atomic.Int64
 }
 
 func (o *bystanders) run(ctx context.Context, c *client.Client) {
@@ -82,14 +90,22 @@ func (o *bystanders) run(ctx context.Context, c *client.Client) {
 		time.Sleep(time.Until(due))
 		calls.Go(func() {
 			var err error
-			key, times := invoiceKey(rand.IntN(*fixRows)), &o.gets
+			invoice := rand.IntN(*fixRows)
+			key, times := invoiceKey(invoice), &o.gets
 			if n%5 != 0 {
 				_, err = c.Get(context.WithoutCancel(ctx), key)
 			} else {
 				times = &o.updates
 				_, err = c.Update(context.WithoutCancel(ctx), [][]byte{key}, func(now []client.Version) ([]client.Write, error) {
-					return []client.Write{client.Put(key, bytes.Replace(now[0].Value, []byte(`"open"`), []byte(`"paid"`), 1))}, nil
+					writes := []client.Write{client.Put(key, bytes.Replace(now[0].Value, []byte(`"open"`), []byte(`"paid"`), 1))}
+					if o.pays {
+						writes = append(writes, client.Add(customerKey(invoice), 1))
+					}
+					return writes, nil
 				})
+				if err == nil && o.pays {
+					o.paid.Add(1)
+				}
 			}
 			o.mu.Lock()
 			defer o.mu.Unlock()
@@ -166,7 +182,7 @@ func whereTimeWent(before, after map[string]float64) (line string) {
 
 // BenchmarkFix reverts one field of invoices that have all been edited since, beside other requests. Run it with -benchtime 1x.
 // In "field", a script has blanked the field 200 invoices at a time, and --field is given. In "whole" it is not, so those transactions go whole.
-// In "across", each bad transaction has one invoice, and adds to a balance in another range.
+// In "across", each bad transaction has one invoice, and adds to a balance in another range, as the other updates do.
 func BenchmarkFix(b *testing.B) {
 	for _, kind := range []string{"field", "whole", "across"} {
 		b.Run(kind, func(b *testing.B) { benchmarkFix(b, kind) })
@@ -184,7 +200,7 @@ func benchmarkFix(b *testing.B, kind string) {
 	size := map[string]int{"field": 200, "whole": 200, "across": 1}[kind]
 	check(rewrite(ctx, size, func(first int, writes []client.Write) error {
 		if kind == "across" {
-			writes = append(writes, client.Add(fmt.Appendf(nil, "balance/%05d", first*7919%100_000), 1))
+			writes = append(writes, client.Add(customerKey(first), 1))
 		}
 		_, err := c.Txn(ctx, client.Txn{Then: writes, Tag: "bad"})
 		return err
@@ -194,7 +210,8 @@ func benchmarkFix(b *testing.B, kind string) {
 		plan.Revert = &client.Revert{Fields: []string{"address"}, Cut: true}
 	}
 
-	var others bystanders
+	others := bystanders{pays: kind == "across"}
+	awaitCompactions(cluster)
 	var sending sync.WaitGroup
 	traffic, stop := context.WithCancel(ctx)
 	defer stop()
@@ -213,7 +230,7 @@ func benchmarkFix(b *testing.B, kind string) {
 			b.ReportMetric(value, name+"-"+unit)
 		}
 	}
-	time.Sleep(8 * time.Second) // for the compactions of the loading
+	time.Sleep(3 * time.Second) // for the connections and the caches
 	step("calm", func() { time.Sleep(5 * time.Second) })
 	var preview *client.FixPreview
 	var err error
@@ -233,6 +250,23 @@ func benchmarkFix(b *testing.B, kind string) {
 	check(err)
 	if right.Groups[0].Count != uint64(rows) || fix.Fix.Account.Puts != uint64(rows) || others.failed > 0 {
 		b.Fatalf("%d of %d invoices are right after %+v, and %d other requests failed", right.Groups[0].Count, rows, fix.Fix.Account, others.failed)
+	}
+	owed := int64(0)
+	for row, err := range c.Scan(ctx, []client.Span{client.Prefix([]byte("balance/"))}, client.ScanOptions{At: client.AsOfNow}).All() {
+		check(err)
+		n, _ := strconv.ParseInt(string(row.Value), 10, 64)
+		owed += n
+	}
+	if owed != others.paid.Load() {
+		b.Fatalf("the balances add up to %d after %d good adds", owed, others.paid.Load())
+	}
+}
+
+// awaitCompactions returns once the nodes are nearly idle, so that the calm has none of the loading's work in it.
+func awaitCompactions(cluster *devcluster.Cluster) {
+	for before, after := 0.0, math.Inf(1); after-before > 0.1*float64(*fixNodes); after, _ = usageOf(cluster) {
+		before, _ = usageOf(cluster)
+		time.Sleep(time.Second)
 	}
 }
 
@@ -273,7 +307,7 @@ func profile(b *testing.B, cluster *devcluster.Cluster, step string) (wait func(
 	if *fixProfile == "" {
 		return func() {}
 	}
-	command := newShell(b).command(fmt.Sprintf("set -- %s %s; %s", step, cluster.Endpoints()[1], *fixProfile))
+	command := newShell(b).command(fmt.Sprintf("set -- %s %s; %s", step, strings.Join(cluster.Endpoints(), " "), *fixProfile))
 	if err := command.Start(); err != nil {
 		b.Fatal(err)
 	}
