@@ -35,6 +35,9 @@ func init() {
 		{name: "fix: a value stands that was worked out for a transaction that stays", scenario: "TestFixesInStorms", edits: []edit{
 			{"cluster/fix.load", "k.put && t.staleKeys[k.record]", "false"},
 		}},
+		{name: "fix: a guess stands for a transaction that stays", scenario: "TestFixesInStorms", edits: []edit{
+			{"cluster/fix.retractGuesses", "if k.guessable {", "if false {"},
+		}},
 		{name: "fix: a write that a rewind took back counts as on", scenario: "TestFixesInStorms", edits: []edit{
 			{"storage/query.readChain", "w.On = w.On || r.query.Tally", "w.On = true"},
 		}},

@@ -508,7 +508,10 @@ type FixResult struct {
 	// It encloses the keys that the fix may write, whatever happens to them.
 	Concerned *Span `protobuf:"bytes,7,opt,name=concerned,proto3" json:"concerned,omitempty"`
 	// With since, the changed keys that have no chosen write.
-	Unconcerned   [][]byte `protobuf:"bytes,8,rep,name=unconcerned,proto3" json:"unconcerned,omitempty"`
+	Unconcerned [][]byte `protobuf:"bytes,8,rep,name=unconcerned,proto3" json:"unconcerned,omitempty"`
+	// Another try of the request may have staged these keys on a guess, though they stay; and the keys of these transactions with other links.
+	Retract       [][]byte `protobuf:"bytes,20,rep,name=retract,proto3" json:"retract,omitempty"`
+	Restage       []uint64 `protobuf:"fixed64,21,rep,packed,name=restage,proto3" json:"restage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +602,20 @@ func (x *FixResult) GetUnconcerned() [][]byte {
 	return nil
 }
 
+func (x *FixResult) GetRetract() [][]byte {
+	if x != nil {
+		return x.Retract
+	}
+	return nil
+}
+
+func (x *FixResult) GetRestage() []uint64 {
+	if x != nil {
+		return x.Restage
+	}
+	return nil
+}
+
 var File_fix_work_proto protoreflect.FileDescriptor
 
 const file_fix_work_proto_rawDesc = "" +
@@ -641,7 +658,7 @@ const file_fix_work_proto_rawDesc = "" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x16\n" +
 	"\x06writes\x18\x03 \x01(\fR\x06writes\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xa5\x02\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xd9\x02\n" +
 	"\tFixResult\x12,\n" +
 	"\aaccount\x18\x01 \x01(\v2\x12.ebb.v1.FixAccountR\aaccount\x12\"\n" +
 	"\x04open\x18\x02 \x03(\v2\x0e.ebb.v1.FixKeyR\x04open\x12\x1e\n" +
@@ -652,7 +669,9 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\x12\x16\n" +
 	"\x06broken\x18\x06 \x03(\x06R\x06broken\x12*\n" +
 	"\tconcerned\x18\a \x01(\v2\f.ebb.v1.SpanR\tconcerned\x12 \n" +
-	"\vunconcerned\x18\b \x03(\fR\vunconcernedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\vunconcerned\x18\b \x03(\fR\vunconcerned\x12\x18\n" +
+	"\aretract\x18\x14 \x03(\fR\aretract\x12\x18\n" +
+	"\arestage\x18\x15 \x03(\x06R\arestageB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_fix_work_proto_rawDescOnce sync.Once

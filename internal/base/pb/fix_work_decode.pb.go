@@ -163,6 +163,12 @@ func (m *FixResult) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Concerned).decode(d.delimited(), borrow))
 		case 8:
 			m.Unconcerned = append(m.Unconcerned, d.bytes())
+		case 20:
+			m.Retract = append(m.Retract, d.bytes())
+		case 21:
+			for end := unpack(&d, wireFixed64, &m.Restage); d.before(end); {
+				m.Restage = append(m.Restage, d.fixed64())
+			}
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -252,6 +252,20 @@ func (m *FixResult) CloneVT() *FixResult {
 		}
 		r.Unconcerned = tmpContainer
 	}
+	if rhs := m.Retract; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Retract = tmpContainer
+	}
+	if rhs := m.Restage; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Restage = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -726,6 +740,28 @@ func (m *FixResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Restage) > 0 {
+		for iNdEx := len(m.Restage) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Restage[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Restage)*8))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.Retract) > 0 {
+		for iNdEx := len(m.Retract) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Retract[iNdEx])
+			copy(dAtA[i:], m.Retract[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Retract[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Unconcerned) > 0 {
 		for iNdEx := len(m.Unconcerned) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unconcerned[iNdEx])
@@ -1028,6 +1064,15 @@ func (m *FixResult) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Retract) > 0 {
+		for _, b := range m.Retract {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Restage) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Restage)*8)) + len(m.Restage)*8
 	}
 	n += len(m.unknownFields)
 	return n

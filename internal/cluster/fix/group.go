@@ -26,9 +26,10 @@ type groupKey struct {
 	name   []byte
 	record recordRef
 	// exists and size are of what the key is left with. source is nil unless the table has kept it.
-	exists bool
-	size   int
-	source *pb.FixKey
+	exists    bool
+	size      int
+	source    *pb.FixKey
+	guessable bool
 	// Unless the key is put or deleted, the group takes amount from it.
 	put    bool
 	amount int64

@@ -1,6 +1,7 @@
 package fix
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -69,7 +70,12 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 		return nil, err
 	}
 	across := &solver{table: &l.table, account: &l.counts}
+	var misguessed []uint64
 	take := func(work *pb.FixWork, result *pb.FixResult) error {
+		misguessed = append(misguessed, result.Restage...)
+		for _, key := range result.Retract {
+			l.retracted, l.apart = append(l.retracted, bytes.Clone(key)), l.apart+int64(len(key))+32
+		}
 		l.apart -= across.tangledBytes
 		for _, k := range result.Open {
 			across.add(k)
@@ -100,21 +106,41 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 	across.solve(p.needsWhole())
 	var unstaged []unstagedGroup
 	stale := across.settle(p.Limits, func(g *group) {
-		if p.staging != nil {
-			unstaged = append(unstaged, l.enter(g))
+		if p.staging == nil {
+			return
+		}
+		if u := l.enter(g); !guesses(p.Fix) || !l.table.asGuessed(g) {
+			unstaged = append(unstaged, u)
 		}
 	})
 	if err := l.take(nil, &pb.FixResult{Exceptions: across.exceptions}); err != nil {
 		return nil, err
 	}
+	if p.staging != nil && guesses(p.Fix) {
+		if err := l.retractGuesses(ctx, p); err != nil {
+			return nil, err
+		}
+	}
 	if err := p.deal(ctx, pb.Progress_FIXING_ACROSS, p.tasksOf(stale, false), l.take); err != nil || p.staging == nil {
 		return nil, err
+	}
+	return watched, l.restage(ctx, p, l.firstRefresh(p, unstaged, misguessed))
+}
+
+// firstRefresh returns the tasks that stage the puts of the coordinator's groups, and again those of the workers' groups that have some transactions.
+func (l *ledger) firstRefresh(p *pass, unstaged []unstagedGroup, txns []uint64) []*task {
+	var given []*pb.FixGroup
+	seen := map[txnRef]bool{}
+	for _, txn := range txns {
+		if ref, goes := l.groupOf(txn); goes && !seen[ref] {
+			given, seen[ref] = append(given, putsOf(l.wire(ref), nil)), true
+		}
 	}
 	slices.SortFunc(unstaged, func(a, b unstagedGroup) int { return cmp.Compare(a.lead, b.lead) }) // as they were read, in runs of one range
 	loadOf := func(i int) load {
 		return load{l.table.key(unstaged[i].lead).name, int(unstaged[i].puts), int(unstaged[i].bytes)}
 	}
-	return watched, l.restage(ctx, p, p.cut(len(unstaged), true, loadOf, func(i int) *pb.FixGroup { return putsOf(l.wire(unstaged[i].ref), nil) }))
+	return append(p.tasksOf(given, true), p.cut(len(unstaged), true, loadOf, func(i int) *pb.FixGroup { return putsOf(l.wire(unstaged[i].ref), nil) })...)
 }
 
 // unstagedGroup is one that the coordinator has solved, whose values only the ranges have.

@@ -223,7 +223,7 @@ func (l *ledger) restage(ctx context.Context, p *pass, refresh []*task) error {
 			return err
 		}
 	}
-	return l.stageRest(ctx, p)
+	return l.stageRest(ctx, p, &l.balances)
 }
 
 func (l *ledger) solveAgain(ctx context.Context, p *pass) error {
@@ -243,14 +243,17 @@ func (l *ledger) solveAgain(ctx context.Context, p *pass) error {
 	})
 }
 
-// stageRest stages the balances that have changed, and the retractions.
-func (l *ledger) stageRest(ctx context.Context, p *pass) error {
+// stageRest stages the retractions, and those of some balances that have changed.
+func (l *ledger) stageRest(ctx context.Context, p *pass, bs *balances) error {
 	return p.persist(ctx, func(context.Context, int) error {
 		s := p.newStager()
 		for _, key := range l.retracted {
 			s.retract(key)
+			if err := s.flushIfFull(ctx); err != nil {
+				return err
+			}
 		}
-		err := l.balances.stage(ctx, s)
+		err := bs.stage(ctx, s)
 		if err == nil {
 			l.retracted = nil
 		}

@@ -69,6 +69,7 @@ func (s *solver) add(k *pb.FixKey) {
 			}
 		}
 		if !concerns(c) {
+			r.is |= hasOther
 			continue
 		} else if key == 0 {
 			key = s.addKey(k, s.withValues)

@@ -13,7 +13,7 @@ import (
 // table has the chosen transactions that wrote several keys. A coordinator may have millions, so it has no pointer for each:
 // an invoice and an add take under 100 bytes. A transaction is a row, which leads to a list of its claims, and each of those to its key.
 //
-//	key     name | exists | size | 1 + its index in sources, or 0
+//	key     name | exists | guessable | size | 1 + its index in sources, or 0
 //	claim   the transaction's claim before, or 0 | key | add | amount | why it is held
 type table struct {
 	rows [][]txnRow
@@ -53,7 +53,7 @@ type txnRow struct {
 	is     txnFlags
 }
 
-type txnFlags uint8
+type txnFlags uint16
 
 const (
 	// Some write of the transaction is so.
@@ -61,6 +61,8 @@ const (
 	hasHeld
 	hasOff
 	hasPut
+	// hasOther is for a write that is neither free nor held.
+	hasOther
 	// tangled says that its fate may depend on other transactions'.
 	tangled
 	// grouped says that group is set. going is set only in the row that names a group, for as long as that is part of the plan.
@@ -157,14 +159,14 @@ func (t *table) addKey(k *pb.FixKey, keep bool) recordRef {
 		t.sources = append(t.sources, k)
 		source = len(t.sources)
 	}
-	t.scratch = appendBool(rows.AppendField(t.scratch[:0], k.Key), k.Exists)
+	t.scratch = appendBool(appendBool(rows.AppendField(t.scratch[:0], k.Key), k.Exists), isGuessable(k))
 	t.scratch = binary.AppendUvarint(binary.AppendUvarint(t.scratch, uint64(k.Size)), uint64(source))
 	return t.store()
 }
 
 func (t *table) key(at recordRef) groupKey {
 	in := t.record(at)
-	k := groupKey{record: at, name: slices.Clip(in.Bytes()), exists: in.Uvarint() != 0, size: int(in.Uvarint())}
+	k := groupKey{record: at, name: slices.Clip(in.Bytes()), exists: in.Uvarint() != 0, guessable: in.Uvarint() != 0, size: int(in.Uvarint())}
 	if source := in.Uvarint(); source != 0 {
 		k.source = t.sources[source-1]
 	}

@@ -28,6 +28,8 @@ type worker struct {
 	*pb.FixWork
 	stager *stager
 	result *pb.FixResult
+	// links is nil unless the request guesses. It has those of the shared keys that the present page has staged.
+	links map[string][]byte
 }
 
 // Work serves that request.
@@ -82,6 +84,9 @@ func (w *worker) endAt(rest []*pb.Span) {
 func (w *worker) readSpans(ctx context.Context) error {
 	var carried, closed []*pb.FixKey
 	began, spans := w.Runtime.Mono(), w.Spans
+	if w.stager != nil && guesses(w.Query.Fix) {
+		w.links = map[string][]byte{}
+	}
 	for pages := 0; pages < w.Limits.Pages && len(spans) > 0 && len(carried) <= w.Limits.CarriedKeys && w.Runtime.Mono()-began < workTime; pages++ {
 		page, covered, rest, err := w.readPage(ctx, spans, w.At, w.newQuery())
 		if err != nil {
@@ -93,7 +98,7 @@ func (w *worker) readSpans(ctx context.Context) error {
 		if stale := w.solve(closed, false); len(stale) > 0 {
 			err = w.replan(ctx, stale)
 		}
-		if err == nil {
+		if w.noteMisguessed(closed); err == nil {
 			err = w.stager.flush(ctx)
 		}
 		if err != nil {
@@ -102,6 +107,7 @@ func (w *worker) readSpans(ctx context.Context) error {
 	}
 	w.endAt(spans)
 	for _, k := range carried {
+		w.guess(k)
 		w.open(k)
 	}
 	return nil
@@ -146,8 +152,11 @@ func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*pb.FixGroup) {
 			links, w.result.Groups = chain.AppendLink(nil, linkOf(wire, 0)), append(w.result.Groups, wire)
 		}
 		for _, k := range g.keys {
-			if k.put {
-				w.stager.put(k.source.Key, k.source.Value, k.exists, links)
+			if !k.put {
+				continue
+			}
+			if w.stager.put(k.source.Key, k.source.Value, k.exists, links); w.links != nil && links != nil {
+				w.links[string(k.name)] = links
 			}
 		}
 	})

@@ -207,6 +207,7 @@ func TestFixSeesAWriteBehindALapsedFence(t *testing.T) {
 func TestLatePieceOfAFixChangesNothing(t *testing.T) {
 	playCalmOffice(t, func(o *office) {
 		o.commit("good", putSheet("g0", sheet{}))
+		o.commit("bad", putSheet("c0", sheet{F: 2})) // the two go together, so the leader of c0 stages g0, over the network
 		o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("g0", sheet{F: 1}))
 		var late *pb.Request
 		editing := sched.NewGroup(o.driver)
@@ -223,7 +224,7 @@ func TestLatePieceOfAFixChangesNothing(t *testing.T) {
 				o.fail("scenario", "the late piece was refused")
 			}
 		})
-		o.expect(job, 1, 0, map[string]string{"g0": string(encodeSheet(sheet{G: 2}))})
+		o.expect(job, 2, 0, map[string]string{"g0": string(encodeSheet(sheet{G: 2}))})
 	})
 }
 
