@@ -38,7 +38,9 @@ var (
 func invoiceKey(n int) []byte { return fmt.Appendf(nil, "invoice/%09d", n) }
 
 // customerKey gives a tenth of the invoices to one customer.
-func customerKey(n int) []byte { return fmt.Appendf(nil, "balance/%05d", min(n%10, 1)*(n*7919%100_000)) }
+func customerKey(n int) []byte {
+	return fmt.Appendf(nil, "balance/%05d", min(n%10, 1)*(n*7919%100_000))
+}
 
 // invoiceValue returns about 300 bytes.
 func invoiceValue(n int, blank bool, reminders int) []byte {
@@ -99,7 +101,7 @@ func (o *bystanders) run(ctx context.Context, c *client.Client) {
 				_, err = c.Update(context.WithoutCancel(ctx), [][]byte{key}, func(now []client.Version) ([]client.Write, error) {
 					writes := []client.Write{client.Put(key, bytes.Replace(now[0].Value, []byte(`"open"`), []byte(`"paid"`), 1))}
 					if o.pays {
-						writes = append(writes, client.Add(customerKey(invoice), 1))
+						writes = append(writes, client.Add(customerKey(invoice|min(n%25, 1)), 1)) // a fiftieth go to the large customer
 					}
 					return writes, nil
 				})

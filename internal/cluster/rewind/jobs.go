@@ -24,8 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/budget"
+	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
