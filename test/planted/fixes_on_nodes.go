@@ -38,6 +38,9 @@ func init() {
 		{name: "fix: a guess stands for a transaction that stays", scenario: "TestFixesInStorms", edits: []edit{
 			{"cluster/fix.retractGuesses", "if k.guessable {", "if false {"},
 		}},
+		{name: "fix: another try's guess stands", unit: "TestGuessOfAnotherTryIsTakenBack", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.noteMisguessed", "append(w.result.Retract, k.Key)", "nil"},
+		}},
 		{name: "fix: a write that a rewind took back counts as on", scenario: "TestFixesInStorms", edits: []edit{
 			{"storage/query.readChain", "w.On = w.On || r.query.Tally", "w.On = true"},
 		}},

@@ -228,6 +228,36 @@ func TestLatePieceOfAFixChangesNothing(t *testing.T) {
 	})
 }
 
+// A request is served twice. One try ends within a transaction, and guesses that it goes. The other finds that it stays.
+func TestGuessOfAnotherTryIsTakenBack(t *testing.T) {
+	playCalmOffice(t, func(o *office) {
+		o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("g2", sheet{F: 1})) // so that the fix commits in that range
+		o.commit("good", putSheet("g0", sheet{}), putSheet("g1", sheet{}))
+		o.commit("bad", putSheet("g0", sheet{F: 1}), putSheet("g1", sheet{F: 1}))
+		o.commit("good", putSheet("g1", sheet{F: 2}))
+		var shorter *pb.Request
+		trying := sched.NewGroup(o.driver)
+		o.network.Lag = func(req *pb.Request) time.Duration {
+			if shorter != nil || req.GetFixWork().GetStage() == nil || !keys.Has(req.GetFixWork().Spans, []byte("g0")) {
+				return 0
+			}
+			shorter = req.CloneVT()
+			shorter.GetFixWork().Spans = []*pb.Span{keys.Point([]byte("g0"))}
+			trying.Go(func() {
+				if open := o.admin.ask(o.replicasOf("g0")[0], shorter).GetFixResult().GetOpen(); len(open) != 1 {
+					o.fail("scenario", "the shorter try left %v open", open)
+				}
+			})
+			return 200 * time.Millisecond
+		}
+		job := o.beforeFixCommits(o.revertOf("bad"), trying.Wait)
+		if shorter == nil {
+			o.fail("scenario", "no other node read g0")
+		}
+		o.expect(job, 1, 1, map[string]string{"g0": string(encodeSheet(sheet{F: 1}))})
+	})
+}
+
 func TestFixCommitsBesideABusyDocument(t *testing.T) {
 	playCalmOffice(t, func(o *office) {
 		o.commit("bad", putSheet("c0", sheet{F: 1}), putSheet("f0", sheet{F: 1}))
