@@ -12,6 +12,7 @@ as it was when it was written, and may use older names. [The manual](../README.m
 - [checks](checks.md): Judging changes where they are stored, a fingerprint in place of a feed, and a record that holds only counts.
 - [reverting-fields](reverting-fields.md): What can be told of a writer's meaning from whole documents, editing JSON in place, and keeping money exact.
 - [drafting-a-fix](drafting-a-fix.md): Giving an application's own correction a preview, a record and an undo, and advice that names what it would lose.
+- [finding-old-damage](finding-old-damage.md): Searching the backups in place of bisecting restores, and advice that goes by what the damage did.
 - [pacing-wide-rewinds](pacing-wide-rewinds.md): Committing a wide rewind on little CPU.
 - [preview-cpu](preview-cpu.md): Local gains in a preview's processor time, each alone.
 - [counting-by-checksum](counting-by-checksum.md): Showing that every transaction is whole without moving its writes between nodes.
