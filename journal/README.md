@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what went wrong on the way. An entry describes the code
-as it was when it was written, and may use older names. [The manual](../README.md#documentation) describes the product as it is.
+as it was when it was written, and may use older names. [The manual](../docs/README.md) describes the product as it is.
 
 [bugs](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. The title of one that is not fixed ends in "(open)". Where what is left has been shown to be undetectable, it ends in "(the rest is assumed)", and [the promises](../docs/promises.md#what-no-node-can-detect) state that.
 [cost-of-the-fixes](cost-of-the-fixes.md) has what they cost in speed, availability and formats.

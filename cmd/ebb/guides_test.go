@@ -238,3 +238,20 @@ func TestTutorial(t *testing.T) {
 		}
 	}
 }
+
+func TestReadme(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t)
+	demos := blocks(t, "../README.md", "sh")[2:]
+	for i, want := range []string{`{"total":120}`, `{"total":80,"paid":true}`} {
+		var last result
+		for line := range strings.Lines(demos[i]) {
+			term := s.onTerminal("%s", line)
+			if strings.Contains(line, "--only-tag") {
+				term.answer("[y/N]", "y\n")
+			}
+			last = term.exits(0)
+		}
+		last.says(want)
+	}
+}
