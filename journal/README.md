@@ -31,6 +31,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 - [old-history](old-history.md): Repairs of what early releases wrote need consent, and finding when that history ends.
 - [whole-transactions](whole-transactions.md): The rule that keeps transactions whole, and the planner that carries it out.
 - [repair-at-its-limits](repair-at-its-limits.md): What reading and large inputs found in the repair that its checkers had not.
+- [fresh-repair](fresh-repair.md): Why the repair had slowed, what declared counters cost it, and three rounds fewer.
 - [late-repairs](late-repairs.md): Busy accounts, sparse damage and wide questions, a day late on a full disk.
 - [plans-from-the-index](plans-from-the-index.md): Ranges find the damage in their index, and send the planner a census.
 - [repair-speed](repair-speed.md): Where a preview's time goes, and why its coordinator was the limit. **Partly superseded** by the entry above.

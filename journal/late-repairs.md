@@ -108,7 +108,7 @@ Reads of each command from cold, with 148 damaged keys in four ranges. The base 
 
 ## The fresh repair got slower, and I do not know why
 
-On an idle machine, three runs each, twelve nodes found, previewed and repaired 3 million in 1.33 s (1.30–1.36) at 1360e468, and in 1.14 s (1.11–1.15) at the release. Without a preview it was 1.62 s against 1.31. The preview's CPU is the same, 11.2 s, but its first reading takes 590 to 720 ms against 490 to 530. So it waits more.
+[The cause](fresh-repair.md) has since been found. On an idle machine, three runs each, twelve nodes found, previewed and repaired 3 million in 1.33 s (1.30–1.36) at 1360e468, and in 1.14 s (1.11–1.15) at the release. Without a preview it was 1.62 s against 1.31. The preview's CPU is the same, 11.2 s, but its first reading takes 590 to 720 ms against 490 to 530. So it waits more.
 
 That commit also has new flow control, new reads and the staged region, so the cause need not be here. One engine, with and without the ways of sparse damage, showed no difference beyond its noise. The next step is the same pair on twelve nodes: reading 128 keys ahead, chains always from the index, no bloom-filtered seeks, and no pause within a key.
 

@@ -1,0 +1,106 @@
+# The fresh repair: cores, passes and rounds
+
+## The problem
+
+Finding, previewing and repairing 3 million transactions on twelve nodes had become 17% slower than in 0.5.0, and [nobody knew why](late-repairs.md#the-fresh-repair-got-slower-and-i-do-not-know-why).
+On [300 nodes](where-the-time-goes.md) the same took 6.9 s, nearly all of it waiting. These are different problems. Twelve nodes are bound by their cores, and 300 by the number of rounds in series.
+
+Unless they say otherwise, figures are of `BenchmarkLedger` on an idle machine of 32 cores, with the builds in turn. Each number is one run.
+
+## The limit
+
+| | |
+|---|---|
+| The index of 12 million writes, at about 20 bytes each | 240 MB |
+| Loading it and decoding it once, by [the earlier estimate](plans-from-the-index.md#the-limit) of 0.6 µs a transaction | 1.8 CPU-seconds |
+| On 24 cores | 75 ms |
+| Rounds that must follow each other: find, read, look up, describe, fence, read, resolve, and three writes to the meta range | 20 ms on loopback |
+
+So the limit is about 0.1 s, and **the result of 0.76 s misses twice that by far.** What is left is at the end.
+
+## Why it was slower
+
+I timed, on each node, how long the plans' pages worked, waited for [a seat](budget.md), paused and yielded.
+
+| Build | Seconds in all | The first reading, ms | A node's work, ms | Its wait for a seat, ms |
+|---|---|---|---|---|
+| 0.5.0 | 1.22, 1.11, 1.07 | 586, 526, 501 | 850, 860, 790 | 470, 500, 440 |
+| `828a3711` | 1.43, 1.34, 1.25 | 721, 701, 640 | 860, 800, 790 | 570, 520, 490 |
+| 0.5.0 with a seat on every core | 0.73, 0.83, 0.90 | 275, 314, 372 | 730, 790, 900 | 0 |
+| `828a3711` with the same | 0.80, 0.80, 0.91 | 298, 347, 394 | 790, 740, 850 | 0 |
+
+The work was the same. But the reading makes the loop late, the budget's level falls within a few hundred milliseconds, and from then on a node of two cores reads on one. So the time hangs on how soon the level falls on the busiest node, and with
+the seats gone the builds do not differ. **Why it fell sooner in the new build was not isolated.** In one slow run the level had been 0.8 cores before the preview began, against 3.5 in the others.
+
+All four suspects were wrong. The listing of jobs runs beside the reading, the flow control and the reads by round are in the last row too, and the guard of counters did not run at all, since the benchmark declared none.
+
+**That hid a far worse regression.** With `-counters`, as a real cluster and the drill have it, the repair took 2.69, 2.72 and 3.07 s. The guard merged the whole index once more to see whether a key is revived, and the counters' own to see whether one fell.
+It did so for the preview, and again for the rewind.
+
+## What was changed
+
+| Change | Gain alone |
+|---|---|
+| A repair has every core for its first 0.75 s of them all, from the savings of its floor | 1.34 s to 0.80, in the table above. The p99 through the incident went from 11–17 ms to 14–19, for a shorter time. |
+| A node starts with those savings | Seven seconds after a restart, 0.97 to 1.07 s. Two seconds later, 0.75 to 0.77. That pair found the fault, and the cure was not timed again. |
+| A census counts the writes that delete nothing, and those that can lower nothing. The guard reads only the stretches that have others. | Declaring counters cost 1.4 s and 6 CPU-seconds, and now nothing that shows. Counters that are drawn by put are still read, beside the look-up. |
+| The summary's correction decodes a range's chunks twice, and merges only the exceptions' keys | Its CPU on one engine went from 1.82 s to 1.48, on a crowded machine. I had expected 0.7, but the two decodings and their hashes are half of what is left. |
+| A chain remembers the filter's verdict on the last writer | The profile had blamed 9% of the reading on that. No gain showed beyond the noise. |
+| A rewind takes only a preview's plan. It used to take that of a listing too, which a commit had left stale. | After a repair, its listing and its undo, the next repair lost an attempt every time: 0.3 s on five nodes and 1.1 s on 300. |
+| A look-up makes no sieve of all the exceptions for a small range, and sifts the censuses that came along on several cores | The preview's CPU among 4,000 ranges went from 5.8–6.4 s to 5.0–5.2, on a crowded machine. |
+
+| ms, with counters declared | `828a3711` | After | 0.5.0, which has no declared counters |
+|---|---|---|---|
+| Activity | 82, 73, 48 | 43, 47, 38 | 50, 49, 38 |
+| The preview: reading | 948, 757, 854 | 314, 342, 287 | 544, 543, 529 |
+| Looking the exceptions up | 676, 293, 315 | 121, 131, 133 | 150, 144, 150 |
+| Describing | 243, 824, 1,104 | 149, 143, 184 | 256, 278, 281 |
+| The rewind | 758, 730, 729 | 120, 79, 118 | 108, 118, 99 |
+| Its longest stall | 39, 23, 17 | 28, 22, 26 | 17, 19, 20 |
+| **In all** | **2,716, 2,689, 3,065** | **758, 751, 771** | **1,119, 1,141, 1,107** |
+| The preview's CPU | 17,300, 17,600, 21,100 | 8,500, 8,200, 8,100 | 10,900, 11,600, 11,200 |
+
+The first column is from another machine of the same kind. The other two repaired the same folders, which 0.5.0 had written.
+
+## Fewer rounds
+
+A preview and its rewind asked every node 13 times in series. They now do so ten times, and the stall has five such rounds where it had six.
+
+| Change | Its round on 300 nodes had taken, ms |
+|---|---|
+| The summary is corrected while the exceptions' adds are fetched, and by one request for each node | 506 |
+| Each round's exceptions are staged beside the next round. The last one's go with the fence's, if they are few. | 193, and 37 in the meta range |
+| The fenced ranges are read, and the plan is solved, while the spared ranges are confirmed | About 200 |
+| The timekeepers are asked beside arming, and the priorities beside each round | 29 |
+
+On loopback these gain nothing that shows, and the stall is a few milliseconds longer, since its one staging now has more to say.
+
+**Why they are safe.** No message and no rule of a range has changed, only when the coordinator asks.
+
+- A fenced range is read as of its fence's stamp, and nothing can be written at or below that. So the answer is the same before the confirming sweep as after it. Ranges that a later sweep fences are read then, and the plan is solved again before anything is staged.
+  A planted fault that skips that second reading gives a wrong account in the simulator.
+- The ranges still have every exception before the decision. The fence's staging sends the difference from what they were last told, whenever that was.
+- The timekeepers only have to be asked after the job began, and heard before its fence.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Put the last look-up before the fence off, too | It saves one round in ten. But the fence would then stage the exceptions of seconds or minutes, and a refusal would first be met with traffic waiting. |
+| Count the fence's round in the record as the fence begins | It takes a write to the meta range out of the stall. But a coordinator that is reverted to that moment could then stage two plans under one count. |
+| Skip the look-up, and tell every range of late exceptions | Balances need the exceptions' amounts, so the round stays. |
+| Let the rewind go on from the preview's check of counters | A number that has fallen again in the minutes between would be missed. |
+| Unroll the checksum's eight additions | No gain. |
+
+## A queue of rewinds
+
+`BenchmarkQueue` has eight callers repair the same keys, on three nodes of one core each. On a crowded machine 0.5.0 made 15 and 17 a second, at 104 ms of CPU each. This build makes 16 to 18, at 116 to 123.
+Listing the jobs is about 5% of that. A quarter, in both builds, is replaying each key once for every unsettled marker, as a walk steps onto it.
+So [the slower healing of starved nodes](callers-that-hang-up.md#with-deadlines-starved-nodes-do-worse-than-at-050) was not reproduced, and stays a known issue.
+
+## What stands in the way
+
+- **The index is decoded three times, and merged by key once in full.** The reading costs 0.32 µs a write, of which the merge and the facts are 35%, judging and counting each key 30%, and loading blocks 10%. The profile is flat. A chain needs its key's writes together, and the chunks are in the order of time.
+- **The cores are half idle.** A node works 0.75 s of two cores' 1.4. Fresh pages can be read only by their leaders, so the node with the heaviest ranges ends each step.
+- **On 300 nodes,** each of the ten rounds still waits for its slowest machine, and the look-up sends every node the exceptions' timestamps: about 25 MB from one node, by calculation.
+  Staging is still one request for each range, and 3,400 of them took 300 to 460 ms from one busy node. One for each node needs a new message.
