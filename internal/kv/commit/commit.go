@@ -31,9 +31,8 @@ type Replica interface {
 	Checks
 	Range() *pb.Range
 	Now() time.Duration
-	// Later runs f on the loop, and Soon also starts a turn for it. Any task may call them.
+	// Later runs f on the loop. Any task may call it.
 	Later(f func())
-	Soon(f func())
 	// WatchLocks has Sweep called if WatchesLocks is true.
 	WatchLocks()
 }
@@ -54,19 +53,16 @@ type Requests interface {
 type Log interface {
 	// Log queues a stamped command. The request, if any, gets the response once that has applied.
 	Log(c *pb.Command, q *concurrency.Guard, response *pb.Response)
-	// LogMember queues the command of a group's member, which commits with the next one that is no member's.
-	LogMember(c *pb.Command, t *pb.Txn)
+	// LogCommit is Log for a transaction's commit. A group's member has no request, and commits with the next command that is no member's.
+	LogCommit(c *pb.Command, t *pb.Txn, q *concurrency.Guard, response *pb.Response)
 	// ReadTime returns the timestamp as of which an answer without effect holds. If inLog, it rests on writes
 	// in flight, and must follow them by LogInert.
 	ReadTime(q *concurrency.Guard, safe int64) (at int64, inLog bool)
 	LogInert(at int64, q *concurrency.Guard, response *pb.Response)
-	// Locking and Deciding report whether an attempt's lock, or its decision, is in flight.
-	Locking(id *pb.LockID) bool
-	Deciding(id *pb.LockID) bool
+	// Logging reports whether an attempt's lock or its decision is in flight.
+	Logging(id *pb.LockID) bool
 	// MayLog reports whether the leader may log a command of its own accord.
 	MayLog() bool
-	// Committing is told of each transaction whose commit is about to be logged.
-	Committing(t *pb.Txn)
 }
 
 // Data is the range's contents. Keys are as of the end of the log, and locks and decisions as of what has applied.
@@ -75,10 +71,9 @@ type Data interface {
 	Decisions() *Decisions
 	// Evaluate returns the verdict on a transaction's part. If not ok, the request waits or has been answered.
 	Evaluate(q *concurrency.Guard, t *pb.Txn) (v eval.Verdict, ok, answered bool)
-	// Newest returns a key's version, if that is in memory. Fetch brings some keys there, once for each request, and Fetched says whether it has begun to.
+	// Newest returns a key's version, if that is in memory. Fetch brings some keys there, once for each request.
 	Newest(key []byte) (*pb.Version, error)
 	Fetch(q *concurrency.Guard, missing [][]byte) (ok, answered bool)
-	Fetched(q *concurrency.Guard) bool
 	Counters(t *pb.Txn) keys.Counters
 
 	// FitLock takes the keys that it has found in deleted spans out of a lock, if they are many. It fails if the disk has no room for their deletion.
@@ -93,10 +88,8 @@ type Data interface {
 
 // Checks are the rules of other features that may refuse a transaction.
 type Checks interface {
-	// CheckSinceRewind refuses a try that may have been sent before a rewind of its keys.
-	CheckSinceRewind(t *pb.Txn) error
-	// CheckMember refuses the part of a group's member that names an erased key, or that a rewind or a later try has overtaken.
-	CheckMember(m *concurrency.Guard) error
+	// CheckTry refuses a part that names an erased key, or that a rewind has overtaken. If it has the anchor, or decides, a later try counts too.
+	CheckTry(part *pb.Txn, anchor []byte, decides bool) error
 	CheckFrozen(t *pb.Txn, branch []*pb.Write) error
 	// CheckWrite refuses a transaction that may not be logged now, given the one or two branches that it may take.
 	CheckWrite(t *pb.Txn, branch, other []*pb.Write) error
@@ -151,7 +144,7 @@ func (p *Participant) EndTerm() { p.term = nil }
 func (p *Participant) Arrive(q *concurrency.Guard) {
 	g, span := q.Group(), p.replica.Range().Span
 	if g != nil {
-		q.Part = awaitedPart(g)
+		q.Part = keysOf(g)
 	}
 	if p.conflicts.Arrive(q); g != nil {
 		p.stripe.heat.countGroup(g, q.Arrived)

@@ -13,8 +13,10 @@ import (
 // A group is several small transactions with one lock in each range, and one decision. Its prepares only lock and
 // read. The range that logs the decision, its home, judges each member in turn and gives it a timestamp of its own.
 //
-// Members are strangers, so none waits for a key that it does not need. The request waits in the queue as its first
-// member would, for the awaited keys alone. A member that meets anything else is left out, and the rest go ahead.
+// Members are strangers, so a group waits only briefly, as for the readers of its keys or for the resolve of the group before it.
+// It does not wait for the lock of another home, which may be waiting for it, unless it names that key as awaited, or is a commit
+// outside the clearing queue. Members whose keys are then still taken are left out, and the rest go ahead.
+// A group whose members all need its awaited keys waits for just those, as a lone transaction would.
 
 // maxLockedValue bounds the values that a prepare reports.
 const maxLockedValue = 1 << 10
@@ -25,15 +27,33 @@ func HasLeft(member *pb.Txn) bool { return keys.Steps(member) == 0 }
 // nothing is such a placeholder.
 var nothing = &pb.Txn{}
 
-// awaitedPart returns what a group's request stands for in the queue.
-func awaitedPart(g *pb.Group) *pb.Txn {
-	if len(g.Awaited) == 0 {
-		return nothing
+// isBrief is false for a group whose members all need its awaited keys.
+func isBrief(g *pb.Group) bool { return len(g.Awaited) == 0 || g.Clearing }
+
+// keysOf returns what a group's request stands for in the queue: a transaction with the keys that it waits for.
+func keysOf(g *pb.Group) *pb.Txn {
+	all := new(pb.Txn)
+	wanted := func(key []byte) bool {
+		return keys.Contains(g.Span, key) && (isBrief(g) || slices.ContainsFunc(g.Awaited, func(k []byte) bool { return bytes.Equal(k, key) }))
 	}
-	first := g.Members[slices.IndexFunc(g.Members, func(t *pb.Txn) bool { return !HasLeft(t) })]
-	return keys.FilterTxn(first, func(key []byte) bool {
-		return keys.Contains(g.Span, key) && isAmong(key, g.Awaited)
-	})
+	for _, t := range g.Members {
+		for _, branch := range [...][]*pb.Write{t.Then, t.Otherwise} {
+			for _, w := range branch {
+				if wanted(w.Key) {
+					all.Then = append(all.Then, w)
+				}
+			}
+		}
+		if t.AtReceiptKey && wanted(t.Anchor) {
+			all.Then = append(all.Then, &pb.Write{Key: t.Anchor})
+		}
+		for _, c := range t.Conditions {
+			if wanted(c.Key) && !keys.WritesKey(t.Then, c.Key) {
+				all.Conditions = append(all.Conditions, c)
+			}
+		}
+	}
+	return all
 }
 
 // memberOf returns a stand-in for a member's part in this range. It is valid until the next call.
@@ -43,19 +63,8 @@ func (p *Participant) memberOf(q *concurrency.Guard, t *pb.Txn) *concurrency.Gua
 	return &s.member
 }
 
-// admitGroup reports whether a group may go ahead, as admit does.
+// admitGroup brings what a group reads into memory, and reports whether it may go ahead, as Admit does.
 func (p *Participant) admitGroup(q *concurrency.Guard, g *pb.Group, holding bool) (ok, answered bool) {
-	if ok, answered := p.fetch(q, g); !ok || HasLeft(q.Part) {
-		return ok, answered
-	}
-	return p.replica.Admit(q, concurrency.WriteAccess(q.Part, holding))
-}
-
-// fetch brings what a group reads into memory, with one lookup at most. If not ok, the request waits or has been answered.
-func (p *Participant) fetch(q *concurrency.Guard, g *pb.Group) (ok, answered bool) {
-	if p.replica.Fetched(q) {
-		return p.replica.Fetch(q, nil)
-	}
 	var missing [][]byte
 	for _, t := range g.Members {
 		for key := range keys.ReadBy(t, p.replica.Counters(t)) {
@@ -64,16 +73,27 @@ func (p *Participant) fetch(q *concurrency.Guard, g *pb.Group) (ok, answered boo
 			}
 		}
 	}
-	if len(missing) == 0 {
+	if ok, answered := p.replica.Fetch(q, missing); !ok || HasLeft(q.Part) {
+		return ok, answered
+	}
+	rival := func(l *concurrency.Lock) bool {
+		return l.Blocks(q) && p.conflicts.Stands(l) && !bytes.Equal(l.Anchor, q.GetPrepare().GetLock().GetAnchor()) &&
+			!slices.ContainsFunc(g.Awaited, func(key []byte) bool { return keys.Has(l.Spans, key) })
+	}
+	a := concurrency.WriteAccess(q.Part, holding)
+	if a.Brief = isBrief(g); a.Brief && (g.Clearing || q.GetPrepare() != nil) && p.replica.Locks().Contains(rival) {
 		return true, false
 	}
-	return p.replica.Fetch(q, missing)
+	return p.replica.Admit(q, a)
 }
 
 // screen returns why a member must be left out before it is judged, or nil. m stands in for its part in this range.
 func (p *Participant) screen(m *concurrency.Guard, holding bool) *pb.LeftOut {
-	t := m.Part
-	if err := p.replica.CheckMember(m); err != nil {
+	t, anchor := m.Part, []byte(nil)
+	if keys.HasAnchor(t) {
+		anchor = t.Anchor
+	}
+	if err := p.replica.CheckTry(t, anchor, m.GetCommit() != nil); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
 	a := concurrency.WriteAccess(t, holding)
@@ -91,20 +111,7 @@ func (p *Participant) screen(m *concurrency.Guard, holding bool) *pb.LeftOut {
 
 // prepareGroup locks the keys of the members that nothing stands in the way of.
 func (p *Participant) prepareGroup(q *concurrency.Guard, asking *pb.Prepare) (answered bool) {
-	asked, g := asking.Lock, asking.Group
-	if p.replica.Locking(asked.Id) || p.replica.Locks().Find(asked.Id) != nil {
-		return p.fail(q, pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the group", p.replica.Range().Id))
-	}
-	if err := p.CheckWanted(asked.Id); err != nil {
-		return p.fail(q, err)
-	}
-	if q.Dismissed {
-		return p.replica.Reply(q, turnedAway(g))
-	}
-	if g.Clearing && !p.admitClearing(q, g) {
-		return false
-	}
-	s := &p.stripe.group
+	asked, g, s := asking.Lock, asking.Group, &p.stripe.group
 	defer s.reset()
 	if ok, answered := p.admitGroup(q, g, asking.Holding); !ok {
 		return answered
@@ -130,15 +137,11 @@ func (p *Participant) prepareGroup(q *concurrency.Guard, asking *pb.Prepare) (an
 		traceLocked(members[i], t)
 		onlyRead = onlyRead || slices.ContainsFunc(m.Part.Conditions, func(c *pb.Condition) bool { return !keys.WritesKey(m.Part.Then, c.Key) })
 	}
-	if g.Clearing {
-		p.sendToClearing(q, result.LeftOut)
-	}
 	if len(s.keys) == 0 {
 		result.Locked = nil
 		return p.replica.Reply(q, response)
 	}
 	l := &pb.Lock{Id: asked.Id, Stamp: p.stripe.Clock.Stamp(), Deadline: asked.Deadline, Age: g.Age, Anchor: asked.Anchor, Members: members, Spans: keys.Points(s.keys)}
-	result.Tangled = p.stripe.heat.noteLock(l, g.Awaited)
 	if onlyRead {
 		l.Shared = keys.Subtract(l.Spans, writtenBy(members))
 	}
@@ -259,8 +262,7 @@ func (p *Participant) commitMember(m *concurrency.Guard, t *pb.Txn, result *pb.T
 		command.KeyReceipt = KeyReceiptOf(t, m.Part.Anchor, outcome.At, v.Holds)
 	}
 	traceCommand(command, t, m.Part.Anchor)
-	p.replica.Committing(t)
-	p.replica.LogMember(command, t)
+	p.replica.LogCommit(command, t, nil, nil)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package commit
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -29,8 +28,6 @@ type heat [heatSlots]struct {
 	hash   uint64
 	score  uint32
 	period uint32
-	// queue stands for the home and the awaited keys of the last group that locked the key.
-	queue uint64
 }
 
 // count notes a request as it arrives, so that a key's heat shows even when most must wait for it.
@@ -75,26 +72,4 @@ func (h *heat) ofGroup(g *pb.Group) (hot []*pb.Heat) {
 		}
 	}
 	return hot
-}
-
-// noteLock returns those of the keys that a group has waited for whose last lock was for another queue. See clearing.go.
-func (h *heat) noteLock(l *pb.Lock, awaited [][]byte) (tangled [][]byte) {
-	for _, span := range l.Spans {
-		hash := xxhash.Sum64(span.Start)
-		s := &h[hash%heatSlots]
-		if s.hash != hash || s.score < warm {
-			continue
-		}
-		queue := xxhash.Sum64(l.Anchor)
-		for _, key := range awaited {
-			if !bytes.Equal(key, span.Start) && !bytes.Equal(key, l.Anchor) {
-				queue += xxhash.Sum64(key)
-			}
-		}
-		if s.queue != 0 && s.queue != queue && isAmong(span.Start, awaited) {
-			tangled = append(tangled, span.Start)
-		}
-		s.queue = queue
-	}
-	return tangled
 }

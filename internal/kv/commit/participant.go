@@ -1,8 +1,6 @@
 package commit
 
 import (
-	"cmp"
-
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
@@ -16,20 +14,23 @@ const maxSharedBytes = 4 << 20
 // Prepare locks this range's part of a transaction.
 func (p *Participant) Prepare(q *concurrency.Guard, asking *pb.Prepare, safe int64) (answered bool) {
 	asked := asking.Lock
-	if asking.Group != nil {
-		return p.prepareGroup(q, asking)
-	}
-	if p.replica.Locking(asked.Id) {
+	if p.replica.Logging(asked.Id) {
 		return p.replica.Wait(q, "a write in flight")
 	}
-	if l := p.replica.Locks().Find(asked.Id); l != nil && p.replica.Unlisted(l) {
-		return p.fail(q, pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the prepare, and has not kept its count of keys", p.replica.Range().Id))
+	if l := p.replica.Locks().Find(asked.Id); l != nil && (asking.Group != nil || p.replica.Unlisted(l)) {
+		return p.fail(q, pb.Errorf(pb.Code_CONFLICT, "range %d has already answered the prepare, and has not kept its answer", p.replica.Range().Id))
 	} else if err := p.CheckCopy(asked, l); err != nil {
 		return p.fail(q, err)
 	} else if l != nil {
 		return p.replica.Reply(q, prepared(l.Lock))
 	}
-	if err := cmp.Or(p.CheckWanted(asked.Id), p.replica.CheckSinceRewind(asked.Txn)); err != nil {
+	if err := p.CheckWanted(asked.Id); err != nil {
+		return p.fail(q, err)
+	}
+	if asking.Group != nil {
+		return p.prepareGroup(q, asking)
+	}
+	if err := p.replica.CheckTry(asked.Txn, nil, false); err != nil {
 		return p.fail(q, err)
 	}
 	if ok, answered := p.replica.Admit(q, concurrency.WriteAccess(asked.Txn, asking.Holding)); !ok {
@@ -100,7 +101,7 @@ func preparedAs(l *pb.Lock, then, otherwise eval.Effect) *pb.Response {
 // Resolve gives a lock its outcome.
 func (p *Participant) Resolve(q *concurrency.Guard, res *pb.Resolve) (answered bool) {
 	p.conflicts.Release(res.Id)
-	if p.replica.Locks().Find(res.Id) == nil && !p.replica.Locking(res.Id) && !p.replica.Abandons(res) {
+	if p.replica.Locks().Find(res.Id) == nil && !p.replica.Logging(res.Id) && !p.replica.Abandons(res) {
 		p.conflicts.TurnAway(res.Id)
 		return p.replica.Reply(q, &pb.Response{})
 	}
@@ -127,7 +128,7 @@ func (p *Participant) Decide(q *concurrency.Guard, d *pb.Decide) (answered bool)
 	if known := p.replica.Decisions().Find(d.Id); known != nil {
 		return p.replica.Reply(q, &pb.Response{Result: &pb.Response_Outcome{Outcome: known.Outcome}})
 	}
-	if p.replica.Deciding(d.Id) {
+	if p.replica.Logging(d.Id) {
 		return p.replica.Wait(q, "a write in flight")
 	}
 	aborted := &pb.Decision{Id: d.Id, Anchor: d.Anchor, Outcome: &pb.Outcome{}, KeepUntil: d.Deadline}

@@ -61,7 +61,7 @@ func (p *Participant) Commit(q *concurrency.Guard, c *pb.Commit, safe int64) (an
 
 // checkUndecided refuses an attempt that may have been aborted by the time at.
 func (p *Participant) checkUndecided(c *pb.Commit, at int64) error {
-	if c.Id != nil && (at > c.Deadline || p.replica.Decisions().Find(c.Id) != nil || p.replica.Deciding(c.Id) || p.term.hasForgotten(c.Id)) {
+	if c.Id != nil && (at > c.Deadline || p.replica.Decisions().Find(c.Id) != nil || p.replica.Logging(c.Id) || p.term.hasForgotten(c.Id)) {
 		return pb.Errorf(pb.Code_CONFLICT, "the transaction was aborted while it waited")
 	}
 	return nil
@@ -91,8 +91,7 @@ func (p *Participant) logCommit(q *concurrency.Guard, c *pb.Commit, here eval.Ef
 		d.Id, d.KeepUntil, d.Prepared = cmp.Or(c.Id, d.Id), max(d.KeepUntil, c.Deadline), c.Prepared
 		command.Decision = d
 	}
-	p.replica.Committing(t)
-	p.replica.Log(command, q, commitResponse(c, result, outcome))
+	p.replica.LogCommit(command, t, q, commitResponse(c, result, outcome))
 	return true
 }
 

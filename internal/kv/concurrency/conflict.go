@@ -34,6 +34,8 @@ type Access struct {
 	Owner  uint64
 	// Holding says that the request's attempt may have locks in other ranges.
 	Holding bool
+	// Brief says that it can do without some of its keys. It waits as if Holding, but for no stuck lock, and then goes ahead in place of giving way.
+	Brief bool
 }
 
 // obstacle is what stands in a request's way.
@@ -54,13 +56,14 @@ func (o *obstacle) add(why string, age int64, g *Guard) {
 
 // Sequence reports whether a request may go ahead now. If not, its Why is set, and it must wait or else give way.
 func (m *Manager) Sequence(g *Guard, a Access) (ok, givesWay bool) {
+	a.Holding = a.Holding || a.Brief
 	o := m.obstacle(g, a)
-	if o.why == "" {
+	if o.why == "" || a.Brief && o.lock != nil && m.Stuck(o.lock, g) {
 		return true, false
 	}
 	yields := a.Holding && o.older
 	if g.Why = o.why; yields && (o.hopeless || m.replica.Now() >= g.Arrived+grace) {
-		return false, true
+		return a.Brief, !a.Brief
 	}
 	g.exclusive, g.behindClaim = a.Applied || a.Owner != 0, o.claim
 	if o.lock != nil {

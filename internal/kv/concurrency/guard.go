@@ -25,7 +25,7 @@ type Guard struct {
 	Since   int64
 	// Why says what the request is waiting for.
 	Why string
-	// Dismissed says that a claim, or a group's prepare, is to leave the queue without its keys.
+	// Dismissed says that a claim is to leave the queue without its keys.
 	Dismissed bool
 
 	// spans and writeSpans keep the results of Keys and Written.

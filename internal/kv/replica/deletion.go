@@ -276,7 +276,7 @@ func (ds *deletions) claimRoomToDelete(id *pb.LockID, then, otherwise eval.Effec
 	if bytes == 0 {
 		return nil
 	}
-	ds.doomed = slices.DeleteFunc(ds.doomed, func(d doomed) bool { return ds.r.lockTable().Find(d.lock) == nil && !ds.r.lead.locking(d.lock) })
+	ds.doomed = slices.DeleteFunc(ds.doomed, func(d doomed) bool { return ds.r.lockTable().Find(d.lock) == nil && !ds.r.lead.logging(d.lock) })
 	all := bytes
 	for _, d := range ds.doomed {
 		all += d.bytes

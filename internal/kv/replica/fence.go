@@ -12,7 +12,7 @@ import (
 // fence locks this range's part of a rewind, unless the range may be spared and the rewind would change nothing in it.
 func (r *Replica) fence(q *Request, p *pb.Prepare) (answered bool) {
 	asked := p.Lock
-	if r.lead.locking(asked.Id) {
+	if r.lead.logging(asked.Id) {
 		return q.wait("a write in flight")
 	}
 	if l := r.lockTable().Find(asked.Id); l != nil {

@@ -23,7 +23,6 @@ func (r *Replica) WatchLocks() {
 type participating struct{ sequenced }
 
 func (p participating) Later(f func()) { p.env.Host.Later(f) }
-func (p participating) Soon(f func())  { p.env.Host.Soon(f) }
 
 func (p participating) Admit(g *concurrency.Guard, a concurrency.Access) (ok, answered bool) {
 	return p.admit(requestOf(g), a)
@@ -53,8 +52,13 @@ func (p participating) Log(c *pb.Command, g *concurrency.Guard, response *pb.Res
 	}
 }
 
-func (p participating) LogMember(c *pb.Command, t *pb.Txn) {
-	p.logProposal(proposal{command: c, member: t, bound: true})
+func (p participating) LogCommit(c *pb.Command, t *pb.Txn, g *concurrency.Guard, response *pb.Response) {
+	p.env.Writes++
+	if p.lead.dedup.noteLogged(t); g == nil {
+		p.logProposal(proposal{command: c, member: t, bound: true})
+	} else {
+		p.log(c, requestOf(g), response)
+	}
 }
 
 func (p participating) ReadTime(g *concurrency.Guard, safe int64) (at int64, inLog bool) {
@@ -69,14 +73,8 @@ func (p participating) LogInert(at int64, g *concurrency.Guard, response *pb.Res
 	p.logProposal(proposal{command: &pb.Command{Stamp: at}, request: requestOf(g), response: response, inert: true})
 }
 
-func (p participating) Locking(id *pb.LockID) bool  { return p.lead.locking(id) }
-func (p participating) Deciding(id *pb.LockID) bool { return p.lead.deciding(id) }
-func (p participating) MayLog() bool                { return p.mayLog() }
-
-func (p participating) Committing(t *pb.Txn) {
-	p.env.Writes++
-	p.lead.dedup.noteLogged(t)
-}
+func (p participating) Logging(id *pb.LockID) bool { return p.lead.logging(id) }
+func (p participating) MayLog() bool               { return p.mayLog() }
 
 func (p participating) Decisions() *commit.Decisions { return p.decisions.unpacked() }
 
@@ -86,14 +84,11 @@ func (p participating) Evaluate(g *concurrency.Guard, t *pb.Txn) (v eval.Verdict
 
 func (p participating) Newest(key []byte) (*pb.Version, error) { return p.lead.lookups.newest(key) }
 
-func (p participating) Fetched(g *concurrency.Guard) bool {
-	l := requestOf(g).lookup
-	return l != nil && l.lead == p.lead
-}
-
 func (p participating) Fetch(g *concurrency.Guard, missing [][]byte) (ok, answered bool) {
 	q := requestOf(g)
-	if !p.Fetched(g) {
+	if len(missing) == 0 {
+		return true, false
+	} else if q.lookup == nil || q.lookup.lead != p.lead {
 		if q.lookup = p.lead.lookups.lookUpMissing(q, missing); q.lookup == nil {
 			return false, true
 		}
@@ -122,17 +117,16 @@ func (p participating) BeforeResolve(g *concurrency.Guard, res *pb.Resolve) (ok,
 	return ok, answered
 }
 
-func (p participating) Abandons(res *pb.Resolve) bool    { return p.abandons(res) }
-func (p participating) CheckSinceRewind(t *pb.Txn) error { return p.checkSinceRewind(t) }
+func (p participating) Abandons(res *pb.Resolve) bool { return p.abandons(res) }
 
-func (p participating) CheckMember(m *concurrency.Guard) error {
-	t, check := m.Part, p.checkSinceRewind
-	if keys.HasAnchor(t) || m.GetCommit() != nil {
+func (p participating) CheckTry(t *pb.Txn, anchor []byte, decides bool) error {
+	check := p.checkSinceRewind
+	if anchor != nil || decides {
 		check = p.lead.dedup.checkOrder
 	}
 	err := cmp.Or(p.Eraser.refuseErasedTxn(t), check(t))
-	if err == nil && keys.HasAnchor(t) {
-		err = p.lead.dedup.checkReserved(t, t.Anchor)
+	if err == nil && anchor != nil {
+		err = p.lead.dedup.checkReserved(t, anchor)
 	}
 	return err
 }

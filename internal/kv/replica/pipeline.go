@@ -67,7 +67,7 @@ type proposal struct {
 
 // txn returns the transaction that the command carries out, or this range's part of it, or nil.
 func (p *proposal) txn() *pb.Txn {
-	if p.request == nil {
+	if p.request == nil || p.request.Group() != nil {
 		return p.member
 	}
 	return p.request.Txn()
@@ -94,18 +94,14 @@ func (p *proposal) written() []*pb.Span {
 	return p.request.Written()
 }
 
-// locking reports whether a lock is in flight.
-func (p *pipeline) locking(id *pb.LockID) bool {
-	return p.preparing > 0 && slices.ContainsFunc(p.inflight, func(next proposal) bool {
-		return next.command.Lock != nil && concurrency.IDOf(next.command.Lock.Id) == concurrency.IDOf(id)
-	})
-}
-
-// deciding reports whether a decision is in flight.
-func (p *pipeline) deciding(id *pb.LockID) bool {
-	return slices.ContainsFunc(p.inflight, func(next proposal) bool {
-		return next.command.Decision != nil && concurrency.IDOf(next.command.Decision.Id) == concurrency.IDOf(id)
-	})
+// logging reports whether an attempt's lock or its decision is in flight.
+func (p *pipeline) logging(id *pb.LockID) bool {
+	for i := range p.inflight {
+		if own := cmp.Or(p.inflight[i].command.Lock.GetId(), p.inflight[i].command.Decision.GetId()); own != nil && concurrency.IDOf(own) == concurrency.IDOf(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // replicating reports whether an earlier attempt is in flight, where a retry would not find it.

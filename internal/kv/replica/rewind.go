@@ -43,7 +43,7 @@ func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 // stageLast logs the pieces that came with a rewind's outcome, which must follow at once. The log keeps that order, and
 // a leader that loses the outcome leaves the fence standing, so the marker never lacks them.
 func (r *Replica) stageLast(res *pb.Resolve) {
-	if len(res.Pieces) == 0 || r.lockTable().Find(res.Id) == nil && !r.lead.locking(res.Id) {
+	if len(res.Pieces) == 0 || r.lockTable().Find(res.Id) == nil && !r.lead.logging(res.Id) {
 		return
 	}
 	for _, piece := range res.Pieces {

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,30 +84,4 @@ func (c *Coordinator) onCancel(m *member, stop func()) (forget func()) {
 func (c *Coordinator) passCancel(m *member, to []byte) {
 	cancel := &pb.CancelTxn{Client: m.txn.Client, Sequence: m.txn.Sequence, Anchor: to}
 	c.starter.Start(&pb.Request{User: m.txn.User, Op: &pb.Request_CancelTxn{CancelTxn: cancel}}, m.deadline, func(*pb.Response, error) {})
-}
-
-// nextWanted is queues.next without the members whose callers have gone.
-func (c *Coordinator) nextWanted(q *queue) (members []*member, deadline time.Duration) {
-	if c.cancels.some.Load() {
-		for _, m := range c.takeCancelled(q) {
-			m.answer(pb.Failure(errCancelled))
-		}
-	}
-	return c.queues.next(q, c.spread)
-}
-
-func (c *Coordinator) takeCancelled(q *queue) (gone []*member) {
-	c.queues.mu.Lock()
-	defer c.queues.mu.Unlock()
-	c.cancels.mu.Lock()
-	defer c.cancels.mu.Unlock()
-	q.waiting = slices.DeleteFunc(q.waiting, func(m *member) bool {
-		if !c.cancels.gone[callOf(m.txn)] {
-			return false
-		}
-		c.queues.contendLocked(m.contended, -1)
-		gone = append(gone, m)
-		return true
-	})
-	return gone
 }

@@ -16,44 +16,47 @@ import (
 // Transactions among many busy keys, such as transfers between the hundred largest accounts, would make a queue for
 // every combination of keys. Each key's lock would pass through all of its queues in turn, at two rounds of replication each.
 //
-// So they all go to one node's clearing queue. Its group takes members whatever their ranges, and locks each key once
-// for them all. Its members are strangers, so it waits for no key, and not long for a slow range. A member that it
-// fails goes back to a queue for its own keys, which does wait. See journal/clearing.md.
+// So a hot key that a group has found taken counts as contended, and those that must lock one go to one node's clearing queue.
+// Its group takes members whatever their ranges, and locks each key once for them all. They are strangers, so it does not
+// wait long for a slow range. A member that it fails goes back to a queue for its own ranges. See journal/clearing.md.
 
 const (
-	// mostPassed is how often the clearing queue may leave a member out. Groups that wait go ahead of it,
-	// so with a low limit each member that went back would make others go back too.
-	mostPassed = 64
-	// clearingLimit is the time that one of its groups has.
+	// Once a member has been left out oftenPassed times, the group waits for its keys. After mostPassed it goes back. Older groups
+	// go ahead of the clearing queue, so with a low limit each member that went back would make others go back too.
+	oftenPassed, mostPassed = 3, 64
+	// clearingLimit is the least time that one of its groups has. Over slow hops it has four times what the last took.
 	clearingLimit = 2 * stuckAfter
 	// Each range of a group has a place for every member. mostPlaces bounds that product.
 	mostPlaces = 8192
 	// After a group has run out of time the node clears nothing for restFor, since each held the busiest keys in vain.
 	restFor = 4 * clearingLimit
-	// tangledFor is how long a key counts as tangled after the last sign of that.
-	tangledFor = time.Second
+	// contendedFor is how long a key counts as contended after the last sign of that.
+	contendedFor = time.Second
 )
 
 // clearingKey is in the range whose leader has the clearing queue. Every node must take the same, and a wrong guess costs only time.
 var clearingKey = []byte("clearing")
 
-// contact is what a node knows of the one that has the clearing queue.
-type contact struct {
-	// until is when its last answer ceases to count, in monotonic time.
-	until  atomic.Int64
-	asking atomic.Bool
+// clearing is what a node knows for choosing that queue.
+type clearing struct {
+	contended contendedKeys
+	// heardUntil is when the last answer of the queue's node ceases to count. restsUntil is set at that node. Both are monotonic times.
+	heardUntil, restsUntil atomic.Int64
+	asking                 atomic.Bool
+	// took is the duration of the last group.
+	took atomic.Int64
 }
 
 // clearingAnswers reports whether the clearing queue's node has answered lately, and asks it again in good time.
 // The range that it leads is none of the members', so they must not wait for that if it is unavailable.
 func (c *Coordinator) clearingAnswers() bool {
-	heard, now := &c.queues.clearing, c.rt.Mono()
-	left := time.Duration(heard.until.Load()) - now
+	heard, now := &c.clearing, c.rt.Mono()
+	left := time.Duration(heard.heardUntil.Load()) - now
 	if left < stuckAfter/2 && heard.asking.CompareAndSwap(false, true) {
 		ask := &pb.Request{Op: &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: clearingKey}}}
 		c.starter.Start(ask, now+restFor, func(_ *pb.Response, err error) {
 			if err == nil {
-				heard.until.Store(int64(c.rt.Mono() + stuckAfter))
+				heard.heardUntil.Store(int64(c.rt.Mono() + stuckAfter))
 			}
 			heard.asking.Store(false)
 		})
@@ -61,71 +64,58 @@ func (c *Coordinator) clearingAnswers() bool {
 	return left > 0
 }
 
-// mayClear reports whether a member belongs in the clearing queue: it must lock a tangled key. It needs mu.
-func (qs *queues) mayClear(m *member, home *pb.Span) bool {
-	now := qs.now()
-	if m.passed >= mostPassed || now < qs.restsUntil || m.deadline-now < stuckAfter || slices.ContainsFunc(m.contended, qs.isStuck) {
+// mayClear reports whether a member belongs in the clearing queue: it must lock a contended key, and no range of its own or of the queue is down.
+func (c *Coordinator) mayClear(m *member, home *pb.Span) bool {
+	now, wanted := c.rt.Mono(), m.clears
+	if m.passed >= mostPassed || int64(now) < c.clearing.restsUntil.Load() || !c.hasTimeToClear(m) {
 		return false
 	}
 	for key := range keys.NamedBy(m.txn) {
-		if !keys.Contains(home, key) && qs.tangles.has(now, key) {
-			return true
-		}
+		wanted = wanted || !keys.Contains(home, key) && c.clearing.contended.has(now, key)
 	}
-	return m.clears
+	return wanted && !c.router.Leaderless(keys.OfTxn(m.txn)) && (m.clears || !c.router.LedElsewhere(clearingKey) || c.clearingAnswers())
 }
 
-// rest stops the node from clearing for a while.
-func (qs *queues) rest() {
-	qs.mu.Lock()
-	defer qs.mu.Unlock()
-	qs.restsUntil = qs.now() + restFor
+// hasTimeToClear keeps out a member whose deadline could end the whole group.
+func (c *Coordinator) hasTimeToClear(m *member) bool {
+	return m.deadline-c.rt.Mono() >= c.clearing.limit()/2
 }
 
-// tangles has the keys that several queues have lately wanted to lock, each for tangledFor.
+// limit returns the time that the next group has.
+func (cl *clearing) limit() time.Duration {
+	return min(max(clearingLimit, 4*time.Duration(cl.took.Load())), restFor)
+}
+
+// contendedKeys has each for contendedFor.
 // A slot has the upper half of a key's hash, and the millisecond at which it ends. A wrong guess costs only time.
-type tangles [4096]atomic.Uint64
+type contendedKeys [4096]atomic.Uint64
 
-func (t *tangles) note(now time.Duration, some ...[]byte) {
+func (t *contendedKeys) note(now time.Duration, some ...[]byte) {
 	for _, key := range some {
 		hash := xxhash.Sum64(key)
-		t[hash%uint64(len(t))].Store(hash&^math.MaxUint32 | uint64(uint32((now + tangledFor).Milliseconds())))
+		t[hash%uint64(len(t))].Store(hash&^math.MaxUint32 | uint64(uint32((now + contendedFor).Milliseconds())))
 	}
 }
 
-func (t *tangles) has(now time.Duration, key []byte) bool {
+func (t *contendedKeys) has(now time.Duration, key []byte) bool {
 	hash := xxhash.Sum64(key)
 	slot := t[hash%uint64(len(t))].Load()
-	return slot>>32 == hash>>32 && uint32(slot)-uint32(now.Milliseconds()) <= uint32(tangledFor.Milliseconds())
+	return slot>>32 == hash>>32 && uint32(slot)-uint32(now.Milliseconds()) <= uint32(contendedFor.Milliseconds())
 }
 
-// of returns those of a transaction's keys that are tangled.
-func (t *tangles) of(now time.Duration, txn *pb.Txn) (tangled [][]byte) {
+// of returns those of a transaction's keys that are contended.
+func (t *contendedKeys) of(now time.Duration, txn *pb.Txn) (contended [][]byte) {
 	for key := range keys.NamedBy(txn) {
 		if t.has(now, key) {
-			tangled = append(tangled, key)
+			contended = append(contended, key)
 		}
 	}
-	return tangled
+	return contended
 }
 
-// noteTangled hears that some of the keys that the group has waited for are tangled. So they are not stuck, and its members get another chance at clearing.
-func (g *group) noteTangled(tangled [][]byte) {
-	if len(tangled) == 0 {
-		return
-	}
-	g.queues.tangles.note(g.rt.Mono(), tangled...)
-	g.queues.served(tangled)
-	for _, m := range g.members {
-		if m != nil {
-			m.passed = 0
-		}
-	}
-}
-
-// renewTangles notes the keys that members of a clearing group would lock from different queues. Nothing else keeps a key
+// renewContended notes the keys that members of a clearing group would lock from different queues. Nothing else keeps a key
 // in the clearing queue, so a pair of busy keys, which is better off at its own home, soon leaves it.
-func (c *Coordinator) renewTangles(members []*member) {
+func (c *Coordinator) renewContended(members []*member) {
 	first, now := map[string]*member{}, c.rt.Mono()
 	sameRange := func(a, b *pb.Span) bool { return bytes.Equal(a.Start, b.Start) }
 	for _, m := range members {
@@ -136,7 +126,7 @@ func (c *Coordinator) renewTangles(members []*member) {
 			if other := first[string(key)]; other == nil {
 				first[string(key)] = m
 			} else if !slices.EqualFunc(other.ranges, m.ranges, sameRange) {
-				c.queues.tangles.note(now, key)
+				c.clearing.contended.note(now, key)
 			}
 		}
 	}

@@ -10,8 +10,8 @@
 // The commit timestamp is stamped at the home, above every prepare's. If the coordinator dies,
 // a range with an overdue lock asks the home, which logs "aborted" unless it has decided.
 //
-// Small transactions go through these steps in groups (queue.go, group.go), whose home is at their
-// hottest key (heat.go, delegate.go). Any other runs alone, with a task of its own and its home at its anchor (attempt.go).
+// Each attempt at these steps is a group (queue.go, group.go). Small transactions share one, whose home is at their
+// hottest key (heat.go, delegate.go). Any other is alone in its group (in_place.go).
 package txn
 
 import (
@@ -62,12 +62,13 @@ type Coordinator struct {
 	end   context.CancelFunc
 	tasks *sched.Group
 
-	starter route.Starter
-	queues  queues
-	heat    heat
-	fences  chases
-	holds   holdRounds
-	cancels cancels
+	starter  route.Starter
+	queues   queues
+	heat     heat
+	clearing clearing
+	fences   chases
+	holds    holdRounds
+	cancels  cancels
 
 	// running counts the transactions that have not been answered.
 	running atomic.Int64
@@ -84,7 +85,7 @@ type Coordinator struct {
 func New(cfg Config) *Coordinator {
 	c := &Coordinator{cfg: cfg, rt: cfg.Runtime, router: cfg.Router, clock: cfg.Clock, tasks: sched.NewGroup(cfg.Runtime)}
 	c.life, c.end = c.rt.WithCancel(context.Background())
-	c.queues.now, c.queues.byName, c.queues.contended = c.rt.Mono, map[string]*queue{}, map[string]*contention{}
+	c.queues.now, c.queues.byName = c.rt.Mono, map[string]*queue{}
 	c.starter = route.Starter{Router: c.router, Life: c.life, Spawn: c.spawn}
 	return c
 }
@@ -119,16 +120,21 @@ func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult
 	case !ok:
 	case earlier != nil:
 		c.aside([]*member{m}, func() { m.answer(respond(earlier, c.complete(t, earlier, deadline))) })
-	case isSmall(t, m.size):
-		c.enqueue(m)
 	default:
-		c.leaveAlone(m)
+		if m.alone = !isSmall(t, m.size); keys.TxnWithin(t, anchorRange) { // its range has passed it on for want of a lock
+			m.alone, m.anchorRange = true, nil
+		}
+		if m.size >= route.LargeTxn {
+			c.makeRenewable(m)
+		}
+		c.enqueue(m)
 	}
 }
 
 // admit counts a transaction as running until it is answered. If not ok, it has been refused.
 func (c *Coordinator) admit(t *pb.Txn, deadline time.Duration, done func(*pb.Response)) (m *member, ok bool) {
-	m = &member{txn: t, size: t.SizeVT(), deadline: deadline, allowed: lifetime, pause: time.Millisecond}
+	m = &member{txn: t, size: t.SizeVT(), deadline: deadline, pause: time.Millisecond}
+	m.allowed = lifetime + perMiB*time.Duration(m.size)/(1<<20)
 	m.answer = func(response *pb.Response) {
 		c.running.Add(-1)
 		done(response)
@@ -138,8 +144,6 @@ func (c *Coordinator) admit(t *pb.Txn, deadline time.Duration, done func(*pb.Res
 	case running <= maxRunning/2:
 	case c.router.Leaderless(keys.OfTxn(t)):
 		refusal = "too many transactions are waiting for a range without a leader"
-	case c.queues.needsStuckKey(t):
-		refusal = "too many transactions are waiting for a key that stays locked"
 	case running > maxRunning:
 		refusal = "the node is coordinating too many transactions"
 	}
@@ -153,6 +157,9 @@ func (c *Coordinator) admit(t *pb.Txn, deadline time.Duration, done func(*pb.Res
 func (c *Coordinator) until(deadline time.Duration) (context.Context, context.CancelFunc) {
 	return c.rt.WithTimeout(c.life, deadline-c.rt.Mono())
 }
+
+// milliseconds returns a request's timeout.
+func milliseconds(d time.Duration) uint32 { return uint32(max(1, min(d, time.Hour).Milliseconds())) }
 
 func respond(result *pb.TxnResult, err error) *pb.Response {
 	if err != nil {
@@ -178,7 +185,7 @@ func (c *Coordinator) newID() *pb.LockID {
 func (c *Coordinator) local(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	var response *pb.Response
 	answered := c.rt.NewSignal()
-	req.Clock, req.TimeoutMs = c.clock.Now(), uint32(max(1, min(c.rt.Remaining(ctx), time.Hour).Milliseconds()))
+	req.Clock, req.TimeoutMs = c.clock.Now(), milliseconds(c.rt.Remaining(ctx))
 	c.cfg.Local(req, func(r *pb.Response) {
 		response = r
 		answered.Notify()

@@ -8,45 +8,31 @@ import (
 )
 
 // Transactions that need the same lock may be anchored on any number of nodes, whose groups would take it in turn.
-// So a member that must wait for a lock is delegated to the leader of its home, where all of them meet in one queue.
+// So a member that must lock a busy key is delegated to the leader of its home, where all of them meet in one queue.
 // The request is a Commit, since it too must not be sent twice.
 
-// mayDelegate reports whether a member waits for a key outside its home, and another node leads that home.
-func (c *Coordinator) mayDelegate(m *member, home *pb.Span) bool {
-	return !m.delegated && locksAny(home, m.contended) && c.router.LedElsewhere(m.home)
-}
-
-// delegate has the leader of a key's range run a member. Its keys count as contended here meanwhile, so that newcomers follow it.
+// delegate has the leader of a key's range run a member, once its round has been heard. One that must run alone comes back.
 func (c *Coordinator) delegate(m *member, to []byte) {
-	c.queues.contend(m.contended, 1)
-	g := &pb.Group{Members: []*pb.Txn{m.txn}, Span: keys.Point(to), Awaited: m.contended, Delegated: true, Clearing: m.clears}
-	forget := c.onCancel(m, func() { c.passCancel(m, to) })
-	c.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Id: c.newID(), Anchor: to, Group: g}}}, m.deadline, func(response *pb.Response, err error) {
-		if forget(); len(response.GetCommit().GetGroup().GetResults()) > 0 {
-			c.queues.served(g.Awaited)
-			c.queues.tangles.note(c.rt.Mono(), response.GetCommit().Group.Tangled...)
-		}
-		c.queues.contend(g.Awaited, -1)
-		switch result := response.GetCommit().GetGroup(); {
-		case err != nil:
-			m.answer(pb.Failure(forSender(err)))
-		case len(result.LeftOut) == 0:
-			c.answerCovered(m, result.Results[0])
-		case result.LeftOut[0].Error != nil:
-			m.answer(pb.Failure(result.LeftOut[0].Error))
-		default:
-			c.leaveAlone(m)
-		}
+	c.afterOwnRound(m, func() {
+		g := &pb.Group{Members: []*pb.Txn{m.txn}, Span: keys.Point(to), Delegated: true, Clearing: m.clears}
+		forget := c.onCancel(m, func() { c.passCancel(m, to) })
+		c.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Id: c.newID(), Anchor: to, Group: g}}}, m.deadline, func(response *pb.Response, err error) {
+			forget()
+			switch result := response.GetCommit().GetGroup(); {
+			case err != nil:
+				m.answer(pb.Failure(forSender(err)))
+			case len(result.LeftOut) == 0:
+				c.heat.learn(g.Members, keys.All(), result.Heat)
+				c.clearing.contended.note(c.rt.Mono(), result.Tangled...)
+				c.answerCovered(m, result.Results[0])
+			case result.LeftOut[0].Error != nil:
+				m.answer(pb.Failure(result.LeftOut[0].Error))
+			default:
+				m.alone = true
+				c.enqueue(m)
+			}
+		})
 	})
-}
-
-// leaveAlone has a member run alone, on the node that leads its anchor.
-func (c *Coordinator) leaveAlone(m *member) {
-	if m.delegated {
-		m.answer(&pb.Response{})
-	} else {
-		c.afterOwnRound(m, func() { c.aside([]*member{m}, func() { c.runAlone(m) }) })
-	}
 }
 
 // forSender returns the error of a commit as the transaction's sender should hear it. If the outcome
@@ -71,13 +57,13 @@ func (c *Coordinator) Adopt(req *pb.Request, done func(*pb.Response)) {
 	g, timeout := req.GetCommit().Group, time.Duration(req.TimeoutMs)*time.Millisecond
 	m, ok := c.admit(g.Members[0], c.rt.Mono()+timeout-min(timeout/5, 2*mostLate), func(response *pb.Response) {
 		if result := response.GetTxn(); result != nil {
-			reply(&pb.GroupResult{Results: []*pb.TxnResult{result}, Tangled: c.queues.tangles.of(c.rt.Mono(), g.Members[0])})
+			reply(&pb.GroupResult{Results: []*pb.TxnResult{result}, Heat: c.heat.of(g.Members[0]), Tangled: c.clearing.contended.of(c.rt.Mono(), g.Members[0])})
 		} else {
 			reply(&pb.GroupResult{LeftOut: []*pb.LeftOut{{Error: response.Error}}})
 		}
 	})
 	if ok {
-		m.delegated, m.clears, m.contended = true, g.Clearing, g.Awaited
+		m.delegated, m.clears = true, g.Clearing
 		c.enqueue(m)
 	}
 }

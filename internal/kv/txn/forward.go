@@ -20,8 +20,7 @@ func (c *Coordinator) Forward(t *pb.Txn, deadline time.Duration, done func(*pb.R
 	if moved.SizeVT() >= route.LargeTxn {
 		forgetRenewals = c.passRenewals(moved)
 	}
-	left := deadline - c.rt.Mono()
-	req := &pb.Request{TimeoutMs: uint32(max(1, min(left, time.Hour).Milliseconds())), Op: &pb.Request_Txn{Txn: moved}}
+	req := &pb.Request{TimeoutMs: milliseconds(deadline - c.rt.Mono()), Op: &pb.Request_Txn{Txn: moved}}
 	c.starter.Start(req, deadline, func(response *pb.Response, err error) {
 		forgetCancel()
 		if forgetRenewals(); err != nil {

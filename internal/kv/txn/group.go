@@ -12,7 +12,19 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// group is one pass of some members through the two phases. It has no task: each step runs where the last answer arrived.
+const (
+	// lifetime is how long an attempt has to commit, plus perMiB for its size. Others may abort it after a quarter of that.
+	lifetime = 2 * time.Second
+	perMiB   = time.Second
+	// longestLifetime bounds how far slow attempts stretch the next one's. A slow range would otherwise have the others abort them all.
+	longestLifetime = 16 * time.Second
+	// cleanupLimit bounds resolving an attempt's locks. What is left, the ranges push themselves.
+	cleanupLimit = 2 * time.Second
+	// longestPause bounds the wait between attempts.
+	longestPause = 50 * time.Millisecond
+)
+
+// group is one attempt of some members at the two phases. Those of small transactions have no task: each step runs where the last answer arrived.
 type group struct {
 	*Coordinator
 	queue *queue
@@ -24,13 +36,14 @@ type group struct {
 	age             int64
 	// round is the latest of the members'.
 	round uint64
-	// urgent says that the node is busy with rounds, whose batches would cost the group more than a round trip, that the queue is busy, or
-	// that its next group needs a key that this one locks.
-	urgent bool
+	// urgent says that its commands wait for no batch: the node is busy with rounds, or others are likely to be waiting for its keys.
+	urgent, inPlace bool
+	// awaited are keys that its members have found taken, whose locks it waits for.
+	awaited [][]byte
 
 	decision *pb.Decision
 	shares   []share
-	// unanswered counts the last prepares that are out, and later the resolves. unresolved says that one of those failed.
+	// unanswered counts the prepares that are out, and later the resolves. unresolved says that one of those failed.
 	unanswered atomic.Int32
 	unresolved atomic.Bool
 	// again are the members to queue once this group's resolves are on their way.
@@ -57,66 +70,46 @@ var absent = &pb.Txn{}
 
 // startGroup sends the prepares of a queue's next group, if it has one.
 func (c *Coordinator) startGroup(q *queue) {
-	members, deadline := c.nextWanted(q)
+	members := c.next(q)
 	if members == nil {
 		return
 	}
-	g := &group{Coordinator: c, queue: q, members: members, began: c.rt.Mono(), deadline: deadline, age: keys.Age(members[0].txn)}
+	first := members[0]
+	g := &group{Coordinator: c, queue: q, members: members, began: c.rt.Mono(), deadline: q.until, age: keys.Age(first.txn), inPlace: first.alone}
 	var allowed time.Duration
 	g.txns = slices.Grow(g.room.txns[:0], len(members))
 	for _, m := range members {
 		g.txns, g.age, g.round, allowed = append(g.txns, m.txn), min(g.age, keys.Age(m.txn)), max(g.round, m.round), max(allowed, m.allowed)
 	}
-	g.urgent = g.round != 0 || len(members) > 1 || q.clearing || locksAny(q.ranges[0], q.contended)
 	g.decision = &g.room.decision
-	*g.decision = pb.Decision{Id: c.newID(), Anchor: members[0].home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
-	if q.clearing {
-		q.previous, q.last = q.last, g.decision.Id
-		c.renewTangles(members)
-	}
-	g.shares = slices.Grow(g.room.shares[:0], len(q.ranges)-1)
-	for _, bounds := range q.ranges[1:] {
-		g.shares = append(g.shares, share{span: g.hull(bounds)})
-	}
-	g.prepare()
-}
-
-// prepare asks the ranges that have not been asked. Groups that took contended keys in any order would wait for each
-// other in circles. So those ranges go one at a time, from the highest down towards the home, and the rest go with the last.
-func (g *group) prepare() {
-	var room [4]*share
-	unasked, contended := room[:0], []*share(nil)
-	for i := range g.shares {
-		if s := &g.shares[i]; s.asked == 0 {
-			if unasked = append(unasked, s); slices.ContainsFunc(g.queue.contended, func(key []byte) bool { return keys.Contains(s.span, key) }) {
-				contended = append(contended, s)
-			}
-		}
-	}
-	if len(contended) > 1 {
-		g.ask(contended[len(contended)-1], len(unasked) < len(g.shares), func(s *share) {
-			if s.err == nil && len(s.result.GetLeftOut()) < s.asked {
-				g.prepare()
-			} else {
-				g.commit() // which aborts
-			}
-		})
+	*g.decision = pb.Decision{Id: c.newID(), Anchor: first.home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
+	switch {
+	case g.inPlace:
+		c.aside(members, g.runInPlace)
 		return
-	}
-	answered := func(*share) {
-		if g.unanswered.Add(-1) == 0 {
-			g.commit()
+	case q.clearing:
+		g.deadline = min(g.deadline, g.began+c.clearing.limit())
+		c.renewContended(members)
+		for _, m := range members {
+			if m.passed >= oftenPassed {
+				g.awaited = append(g.awaited, m.awaited...)
+			}
 		}
+	default:
+		g.awaited = first.awaited
 	}
-	g.unanswered.Store(int32(len(unasked)) + 1)
-	for _, s := range unasked {
-		g.ask(s, len(g.shares) > 1, answered)
+	g.urgent = g.round != 0 || len(members) > 1 || q.clearing || g.awaited != nil || c.heat.locksBusy(first.txn, q.ranges[0])
+	g.shares = slices.Grow(g.room.shares[:0], len(q.ranges)-1)[:len(q.ranges)-1]
+	g.unanswered.Store(int32(len(g.shares)) + 1)
+	for i, bounds := range q.ranges[1:] {
+		g.shares[i].span = g.hull(bounds)
+		g.prepare(&g.shares[i])
 	}
-	answered(nil)
+	g.prepared()
 }
 
-// ask sends one range's prepare. holding is as in pb.Prepare.
-func (g *group) ask(s *share, holding bool, then func(*share)) {
+// prepare asks one range.
+func (g *group) prepare(s *share) {
 	d := g.decision
 	txns := g.txnsFor(s.span)
 	for _, t := range txns {
@@ -132,17 +125,16 @@ func (g *group) ask(s *share, holding bool, then func(*share)) {
 		spans   [1]*pb.Span
 	}{lock: pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor}, spans: [1]*pb.Span{s.span}}
 	m.op.Prepare, m.lock.Spans = &m.prepare, m.spans[:]
-	m.prepare.Lock, m.prepare.Holding, m.prepare.Group = &m.lock, holding, g.part(&m.group, s.span, txns)
-	m.group.FollowsHigh, m.group.FollowsLow = g.queue.previous.GetHigh(), g.queue.previous.GetLow()
+	m.prepare.Lock, m.prepare.Holding, m.prepare.Group = &m.lock, len(g.shares) > 1, g.part(&m.group, s.span, txns)
 	g.starter.Start(&pb.Request{Op: &m.op}, g.deadline, func(response *pb.Response, err error) {
 		s.result, s.err = response.GetPrepare().GetGroup(), err
-		then(s)
+		g.prepared()
 	})
 }
 
 // part fills in one range's share of the group, and returns it.
 func (g *group) part(part *pb.Group, span *pb.Span, txns []*pb.Txn) *pb.Group {
-	*part = pb.Group{Members: txns, Span: span, Awaited: g.queue.contended, Age: g.age, Urgent: g.urgent, Clearing: g.queue.clearing}
+	*part = pb.Group{Members: txns, Span: span, Awaited: g.awaited, Age: g.age, Urgent: g.urgent, Clearing: g.queue.clearing}
 	return part
 }
 
@@ -193,8 +185,11 @@ func (g *group) hull(bounds *pb.Span) *pb.Span {
 	return hull
 }
 
-// commit follows the last answer to a prepare.
-func (g *group) commit() {
+// prepared counts an answer to a prepare, and sends the commit after the last.
+func (g *group) prepared() {
+	if g.unanswered.Add(-1) > 0 {
+		return
+	}
 	d := g.decision
 	var locked []*pb.Locked
 	var err error
@@ -207,9 +202,9 @@ func (g *group) commit() {
 		if len(s.result.GetLeftOut()) < s.asked {
 			d.Prepared = append(d.Prepared, s.span)
 		}
-		g.heat.learn(s.result.GetHeat())
-		g.noteTangled(s.result.GetTangled())
-		g.leaveOut(s.result.GetLeftOut())
+		if s.err == nil {
+			g.hear(s.span, s.result)
+		}
 	}
 	if len(g.shares) == 1 { // so those left out have no lock anywhere
 		g.requeue()
@@ -219,13 +214,10 @@ func (g *group) commit() {
 		return
 	}
 
-	txns := g.txns
-	if slices.Contains(g.members, nil) {
-		txns = slices.Clone(txns)
-		for i, m := range g.members {
-			if m == nil {
-				txns[i] = absent
-			}
+	txns := slices.Clone(g.txns)
+	for i, m := range g.members {
+		if m == nil {
+			txns[i] = absent
 		}
 	}
 	m := &struct {
@@ -247,26 +239,32 @@ func (g *group) commit() {
 	})
 }
 
-// leaveOut answers the members that a range has not served, or finds them another way.
-func (g *group) leaveOut(all []*pb.LeftOut) {
-	for _, left := range all {
+// hear takes a range's answer. It answers the members that have been left out, or finds them another way.
+func (g *group) hear(span *pb.Span, result *pb.GroupResult) {
+	g.heat.learn(g.txns, span, result.Heat)
+	for _, left := range result.LeftOut {
 		m := g.members[left.Member]
 		switch g.members[left.Member] = nil; {
 		case m == nil:
+			continue
 		case left.Error != nil && m.clears: // the range may be none of its own
-			m.passed, g.again = mostPassed, append(g.again, m)
+			m.passed = mostPassed
 		case left.Error != nil && !mayPass(m.txn, left.Error):
 			m.answer(pb.Failure(left.Error))
-		case len(left.Taken) > 0 && (len(m.contended) < mostContended || m.clears || g.queues.tangles.has(g.rt.Mono(), left.Taken)):
-			if m.contend(left.Taken); m.clears {
+			continue
+		case len(left.Taken) > 0:
+			if m.await(left.Taken); m.clears {
 				m.passed++
 			}
-			g.again = append(g.again, m)
-		case len(left.Taken) == 0 && left.Error == nil && !m.unread:
-			m.unread, g.again = true, append(g.again, m)
+			if m.clears || g.heat.rate(left.Taken) > 0 {
+				g.clearing.contended.note(g.rt.Mono(), left.Taken)
+			}
+		case left.Error == nil && !m.unread:
+			m.unread = true
 		default:
-			g.leaveAlone(m)
+			m.alone = true
 		}
+		g.again = append(g.again, m)
 	}
 }
 
@@ -289,26 +287,29 @@ func (g *group) requeue() {
 }
 
 func (g *group) committed(response *pb.Response, err error) {
-	if err = forSender(err); pb.Is(err, pb.Code_INTERRUPTED) {
-		g.answerAll(err)
-		g.spawn(func() { g.cleanUp(g.decision) })
-		g.end()
-		return
-	} else if err != nil {
-		g.abort(err)
+	if err != nil {
+		g.fail(forSender(err))
 		return
 	}
 	result := response.GetCommit().Group
 	g.resolveAll(response.GetCommit().Outcome)
-	g.leaveOut(result.LeftOut)
-	g.heat.learn(result.Heat)
+	g.hear(g.queue.ranges[0], result)
 	for i, m := range g.members {
 		if m != nil {
-			g.queues.served(m.contended)
-			g.heat.cool(m.home, result.Heat)
 			g.answerCovered(m, result.Results[i])
 		}
 	}
+	g.end()
+}
+
+// fail ends a group after an error. If the commit was interrupted the senders retry, and the anchor tells each try whether this one committed.
+func (g *group) fail(err error) {
+	if !pb.Is(err, pb.Code_INTERRUPTED) {
+		g.abort(err)
+		return
+	}
+	g.answerAll(err)
+	g.spawn(func() { g.cleanUp(g.decision) })
 	g.end()
 }
 
@@ -322,56 +323,54 @@ func (g *group) answerAll(err error) {
 
 // end lets those go on that had to follow the group's resolves.
 func (g *group) end() {
+	if g.queue.clearing {
+		g.clearing.took.Store(int64(g.rt.Mono() - g.began))
+	}
 	g.requeue()
 	g.startGroup(g.queue)
 }
 
-// abort ends a group that has not committed and never will. Its members try again if that may help.
+// abort ends a group that has not committed and never will. Its members try again if that may help, as old as they were.
 func (g *group) abort(err error) {
-	g.resolveAll(&pb.Outcome{})
-	defer g.end()
-	members := slices.DeleteFunc(slices.Clone(g.members), func(m *member) bool { return m == nil })
-	if len(members) == 0 {
-		return
-	}
-	code := pb.AsError(err).Code
-	outlasted := code == pb.Code_UNAVAILABLE || code == pb.Code_OVERLOADED
-	// The range that has failed a clearing group may be none of a member's.
-	if !outlasted && code != pb.Code_CONFLICT && code != pb.Code_WRONG_RANGE && !g.queue.clearing {
-		g.answerAll(err)
-		return
-	}
+	outlasted, moved, took := pb.Is(err, pb.Code_UNAVAILABLE) || pb.Is(err, pb.Code_OVERLOADED), pb.Is(err, pb.Code_WRONG_RANGE), g.rt.Mono()-g.began
 	if g.queue.clearing && outlasted {
-		g.queues.rest()
+		g.clearing.restsUntil.Store(int64(g.rt.Mono() + restFor))
 	}
-	took, pause := g.rt.Mono()-g.began, sched.Jitter(g.rt, members[0].pause)
-	members = slices.DeleteFunc(members, func(m *member) bool {
-		late := g.rt.Mono()+pause+time.Millisecond >= m.deadline
-		if late {
-			m.answer(pb.Failure(err))
+	// The range that has failed a clearing group may be none of a member's. The prepares of one that is alone have retried by themselves.
+	helps := pb.Is(err, pb.Code_CONFLICT) || !g.inPlace && (outlasted || moved || g.queue.clearing)
+	var members []*member
+	var pause time.Duration
+	for _, m := range g.members {
+		if m == nil {
+			continue
 		}
-		m.allowed, m.pause, m.outlasted = stretch(m.allowed, took), min(2*m.pause, longestPause), m.outlasted || outlasted
-		if m.clears && code != pb.Code_WRONG_RANGE {
+		if pause = cmp.Or(pause, sched.Jitter(g.rt, m.pause)); !helps || g.rt.Mono()+pause+time.Millisecond >= m.deadline {
+			m.answer(pb.Failure(err))
+			continue
+		}
+		m.allowed, m.pause, m.outlasted = max(m.allowed, min(8*took, longestLifetime)), min(2*m.pause, longestPause), m.outlasted || outlasted
+		if members = append(members, m); m.clears && !moved {
 			m.passed = mostPassed
 		}
-		return late
-	})
-	// Their wait goes on through the pause.
-	waitedFor := slices.Clone(g.queue.counted)
-	g.queues.contend(waitedFor, 1)
-	g.aside(members, func() {
-		defer g.queues.contend(waitedFor, -1)
-		sched.Sleep(g.life, g.rt, pause)
-		for _, m := range members {
-			g.enqueue(m)
-		}
-	})
+	}
+	if g.resolveAll(&pb.Outcome{}); len(members) > 0 {
+		g.aside(members, func() {
+			sched.Sleep(g.life, g.rt, pause)
+			for _, m := range members {
+				g.enqueue(m)
+			}
+		})
+	}
+	g.end()
 }
 
 // resolveAll sends the outcome to the ranges that may have a lock, and then lets the home forget it.
 func (g *group) resolveAll(outcome *pb.Outcome) {
 	d, deadline := g.decision, g.rt.Mono()+cleanupLimit
-	d.Outcome = outcome
+	if d.Outcome = outcome; g.inPlace { // whose spans are not divided by ranges
+		g.cleanUp(d)
+		return
+	}
 	resolved := func(_ *pb.Response, err error) {
 		if pb.Is(err, pb.Code_WRONG_RANGE) {
 			g.spawn(func() { g.cleanUp(d) })

@@ -2,10 +2,12 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -19,6 +21,8 @@ const (
 	rateBits = 1<<32 - 1
 	// aboutAsHot is a ratio of rates. The reports of one steady key can differ by a factor of two.
 	aboutAsHot = 4
+	// busy is the rate at which a key's lock is likely to be wanted by several at once.
+	busy = 32
 )
 
 func (h *heat) slot(key []byte) (slot *atomic.Uint64, name uint64) {
@@ -51,23 +55,35 @@ func (h *heat) home(writes []*pb.Write) (key []byte) {
 	return key
 }
 
-func (h *heat) learn(reports []*pb.Heat) {
+// locksBusy reports whether a transaction writes a busy key outside a home.
+func (h *heat) locksBusy(t *pb.Txn, home *pb.Span) bool {
+	return slices.ContainsFunc(t.Then, func(w *pb.Write) bool { return !keys.Contains(home, w.Key) && h.rate(w.Key) >= busy })
+}
+
+// of returns what is known of the keys that a transaction writes.
+func (h *heat) of(t *pb.Txn) (reports []*pb.Heat) {
+	for _, w := range t.Then {
+		if rate := h.rate(w.Key); rate > 0 {
+			reports = append(reports, &pb.Heat{Key: w.Key, Rate: uint32(rate)})
+		}
+	}
+	return reports
+}
+
+// learn takes the reports on the keys that some transactions write within a span. Those without one have cooled.
+func (h *heat) learn(txns []*pb.Txn, within *pb.Span, reports []*pb.Heat) {
+	for _, t := range txns {
+		for _, w := range t.Then {
+			if slot, name := h.slot(w.Key); slot.Load()&^rateBits == name && keys.Contains(within, w.Key) &&
+				!slices.ContainsFunc(reports, func(hot *pb.Heat) bool { return bytes.Equal(hot.Key, w.Key) }) {
+				slot.Store(0)
+			}
+		}
+	}
 	for _, hot := range reports {
 		slot, name := h.slot(hot.Key)
 		if held := slot.Load(); held&^rateBits == name || held&rateBits/2 < uint64(hot.Rate) {
 			slot.Store(name | uint64(hot.Rate))
 		}
-	}
-}
-
-// cool forgets a key unless it is among the reports of its own range.
-func (h *heat) cool(key []byte, reports []*pb.Heat) {
-	for _, hot := range reports {
-		if bytes.Equal(hot.Key, key) {
-			return
-		}
-	}
-	if slot, name := h.slot(key); slot.Load()&^rateBits == name {
-		slot.Store(0)
 	}
 }

@@ -18,12 +18,17 @@ type tryName struct {
 	user             string
 }
 
-// renewable returns the date of a try, which Renew raises until stop is called.
-func (c *Coordinator) renewable(t *pb.Txn) (sent *atomic.Int64, stop func()) {
-	name, sent := tryName{t.Client, t.Sequence, t.Attempt, t.User}, new(atomic.Int64)
-	sent.Store(t.Sent)
-	c.renewals.Store(name, sent)
-	return sent, func() { c.renewals.CompareAndDelete(name, sent) }
+// makeRenewable gives a member a date that Renew raises until it is answered.
+func (c *Coordinator) makeRenewable(m *member) {
+	t, answer := m.txn, m.answer
+	name := tryName{t.Client, t.Sequence, t.Attempt, t.User}
+	m.sent = new(atomic.Int64)
+	m.sent.Store(t.Sent)
+	c.renewals.Store(name, m.sent)
+	m.answer = func(response *pb.Response) {
+		c.renewals.CompareAndDelete(name, m.sent)
+		answer(response)
+	}
 }
 
 // passRenewals has the renewals of a try that is being forwarded follow it, until stop is called.

@@ -15,7 +15,9 @@ import (
 func TestRenewalRaisesOnlyTheDateOfItsOwnTry(t *testing.T) {
 	c := New(Config{Runtime: sched.Real, Clock: hlc.New(sched.Real)})
 	c.clock.Forward(1000)
-	sent, stop := c.renewable(&pb.Txn{Client: 1, Sequence: 2, Attempt: 3, User: "ann", Sent: 10})
+	m := &member{txn: &pb.Txn{Client: 1, Sequence: 2, Attempt: 3, User: "ann", Sent: 10}, answer: func(*pb.Response) {}}
+	c.makeRenewable(m)
+	sent := m.sent
 	for _, step := range []struct {
 		attempt    uint32
 		user       string
@@ -28,7 +30,7 @@ func TestRenewalRaisesOnlyTheDateOfItsOwnTry(t *testing.T) {
 	if c.Renew(&pb.Renew{Client: 1, Sequence: 2, Attempt: 3, Sent: 1 << 62}, "ann"); sent.Load() > c.clock.Now() {
 		t.Error("the date is in the future")
 	}
-	stop()
+	m.answer(nil)
 	for name := range c.renewals.Range {
 		t.Errorf("%v is left", name)
 	}

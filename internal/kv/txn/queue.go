@@ -6,34 +6,32 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // Small transactions that have the same home and the same other ranges join one queue, and leave it as a group. A queue
 // has one group under way at a time, so its groups grow with the load, and a transaction that comes alone waits for nothing.
 //
-// Such a group waits for no key. A member that finds one taken moves to a queue for that key, and so does every
-// newcomer that needs it while that queue lasts. Only those groups wait, and only for the keys that all their members need.
-//
-// Where that would make many queues for one key, its members go to the clearing queue instead: see clearing.go.
+// The members are strangers, so a group does not wait for another queue's lock. A member that finds a key taken
+// moves to the clearing queue if the key is hot (clearing.go), or else to a queue for that key, whose groups wait for as long as it takes.
 
 const (
 	// A small transaction has at most so many conditions and writes, and bytes.
 	smallSteps, smallBytes = 128, 64 << 10
-	// mostContended is how many keys a member may find taken, one try at a time, before it waits for them all alone.
-	mostContended = 4
 	// A group has at most so many members, and stops taking more at so many bytes.
 	maxMembers, groupBytes = 512, 128 << 10
 	// mostLate bounds by how much a member's answer may miss its deadline, which leaves its sender some time to spare.
 	mostLate = 50 * time.Millisecond
-	// A key is stuck once members have waited for it for stuckAfter, and none has had it.
+	// stuckAfter is how long a group waits for what usually takes milliseconds.
 	stuckAfter = 250 * time.Millisecond
 )
 
-// member is a small transaction on its way through queues and groups.
+// member is a transaction on its way through queues and groups.
 type member struct {
 	txn      *pb.Txn
 	size     int
@@ -41,14 +39,16 @@ type member struct {
 	answer   func(*pb.Response)
 	// round is the timekeepers' round that must be heard before it commits, or 0.
 	round uint64
-	// anchorRange is for running it alone. One that another node has delegated has none, and goes back for that.
-	anchorRange *pb.Span
-	delegated   bool
+	// alone says that it can share no group. Its home is then anchorRange, or if that is nil, every key is locked.
+	alone, delegated bool
+	anchorRange      *pb.Span
+	// sent is the date of its try, if it is large.
+	sent *atomic.Int64
 
 	// home is the key whose range is to log the decision.
 	home []byte
-	// contended are those of its keys that have been found taken, in order.
-	contended [][]byte
+	// awaited are those of its keys that have been found taken, in order.
+	awaited [][]byte
 	// clears says that it is for the clearing queue, and ranges are then its own. passed counts that queue's failures to serve it.
 	clears bool
 	ranges []*pb.Span
@@ -59,15 +59,15 @@ type member struct {
 	unread, outlasted bool
 }
 
-// isSmall reports whether a transaction can run in a group. An update cannot, since it has turns to use up.
+// isSmall reports whether a transaction can share a group. An update cannot, since it has turns to use up.
 func isSmall(t *pb.Txn, size int) bool {
 	return len(t.Then) > 0 && keys.Steps(t) <= smallSteps && size <= smallBytes &&
 		!t.Yields && t.Claim == 0 && keys.NamesOnlyKeys(t)
 }
 
-func (m *member) contend(key []byte) {
-	if i, found := slices.BinarySearchFunc(m.contended, key, bytes.Compare); !found {
-		m.contended = slices.Insert(slices.Clip(m.contended), i, key)
+func (m *member) await(key []byte) {
+	if i, found := slices.BinarySearchFunc(m.awaited, key, bytes.Compare); !found {
+		m.awaited = slices.Insert(slices.Clip(m.awaited), i, key)
 	}
 }
 
@@ -76,13 +76,10 @@ type queue struct {
 	clearing bool
 	// ranges has the bounds of the home's range first, and then the others in order. In the clearing queue they are those of the group under way.
 	ranges []*pb.Span
-	// contended are the keys that the group under way waits for, and counted has those of each of its members.
-	contended, counted [][]byte
-	waiting            []*member
-	// until is the deadline of the group under way.
+	// waiting are the newcomers, under queues.mu. Only the group under way uses backlog, which has those before them.
+	waiting, backlog []*member
+	// until is the deadline of that group.
 	until time.Duration
-	// last and previous name the clearing queue's group under way, and the one before.
-	last, previous *pb.LockID
 	// room is for the usual queue, which has one member and two ranges.
 	room struct {
 		ranges  [2]*pb.Span
@@ -92,32 +89,29 @@ type queue struct {
 
 // queues has those with a group under way.
 type queues struct {
-	now      func() time.Duration
-	tangles  tangles
-	clearing contact
-
-	mu         sync.Mutex
-	byName     map[string]*queue
-	contended  map[string]*contention
-	restsUntil time.Duration
-}
-
-// contention is the wait for one key.
-type contention struct {
-	// waiting counts the members, delegated or not.
-	waiting int
-	// since is when the wait began, or when any of them last had the key.
-	since time.Duration
+	now    func() time.Duration
+	mu     sync.Mutex
+	byName map[string]*queue
 }
 
 // enqueue puts a transaction in its queue, and starts a group if none is under way there.
 func (c *Coordinator) enqueue(m *member) {
-	if c.leavesIfCancelled(m) {
-		return
-	}
-	if m.home = c.heat.home(m.txn.Then); m.home == nil {
+	if m.home = c.heat.home(m.txn.Then); m.home == nil || m.alone {
 		m.home = keys.Anchor(m.txn)
 	}
+	switch {
+	case c.leavesIfCancelled(m):
+	case m.alone && m.delegated:
+		m.answer(&pb.Response{}) // which sends it back to its anchor
+	case m.alone: // whose answer may be a prepare's stamp
+		c.afterOwnRound(m, func() { c.startGroup(&queue{waiting: []*member{m}}) })
+	default:
+		c.share(m)
+	}
+}
+
+// share chooses a small transaction's queue, which may be another node's.
+func (c *Coordinator) share(m *member) {
 	var room [4]*pb.Span
 	ranges := c.rangesOf(m, room[:0])
 	if ranges == nil {
@@ -125,17 +119,17 @@ func (c *Coordinator) enqueue(m *member) {
 		return
 	}
 	cleared := m.clears
-	c.queues.mark(m, ranges[0])
-	afar := m.clears && !cleared && c.router.LedElsewhere(clearingKey)
-	if m.clears && (c.router.Leaderless(keys.OfTxn(m.txn)) || afar && !c.clearingAnswers()) {
-		m.clears = false
-	}
-	if m.clears && afar {
-		c.afterOwnRound(m, func() { c.delegate(m, clearingKey) })
-	} else if !m.clears && c.mayDelegate(m, ranges[0]) {
-		c.afterOwnRound(m, func() { c.delegate(m, m.home) })
-	} else if q := c.queues.join(m, ranges); q != nil {
-		c.startGroup(q)
+	switch m.clears = c.mayClear(m, ranges[0]); {
+	case m.clears && !cleared && c.router.LedElsewhere(clearingKey):
+		c.delegate(m, clearingKey)
+	case !m.clears && !m.delegated && c.heat.locksBusy(m.txn, ranges[0]) && c.router.LedElsewhere(m.home):
+		c.delegate(m, m.home)
+	case !m.clears && len(m.awaited) > 0 && c.running.Load() > maxRunning/2:
+		m.answer(pb.Failure(pb.Errorf(pb.Code_OVERLOADED, "too many transactions are waiting for a key that stays locked")))
+	default:
+		if q := c.queues.join(m, ranges); q != nil {
+			c.startGroup(q)
+		}
 	}
 }
 
@@ -186,81 +180,13 @@ func (c *Coordinator) aside(members []*member, task func()) {
 	}
 }
 
-// locksAny reports whether any of some keys is outside a home.
-func locksAny(home *pb.Span, some [][]byte) bool {
-	return slices.ContainsFunc(some, func(key []byte) bool { return !keys.Contains(home, key) })
-}
-
-// mark tells a member which of its keys others are waiting for, and whether it is for the clearing queue.
-func (qs *queues) mark(m *member, home *pb.Span) {
-	qs.mu.Lock()
-	defer qs.mu.Unlock()
-	for key := range keys.NamedBy(m.txn) {
-		if qs.contended[string(key)] != nil {
-			m.contend(key)
-		}
-	}
-	m.clears = qs.mayClear(m, home)
-}
-
-// contend changes the number of those that wait for some keys.
-func (qs *queues) contend(some [][]byte, by int) {
-	qs.mu.Lock()
-	defer qs.mu.Unlock()
-	qs.contendLocked(some, by)
-}
-
-func (qs *queues) contendLocked(some [][]byte, by int) {
-	for _, key := range some {
-		c := qs.contended[string(key)]
-		if c == nil {
-			c = &contention{since: qs.now()}
-			qs.contended[string(key)] = c
-		}
-		if c.waiting += by; c.waiting == 0 {
-			delete(qs.contended, string(key))
-		}
-	}
-}
-
-// served notes that one of those that wait for some keys has had them.
-func (qs *queues) served(some [][]byte) {
-	if len(some) == 0 {
-		return
-	}
-	qs.mu.Lock()
-	defer qs.mu.Unlock()
-	for _, key := range some {
-		if c := qs.contended[string(key)]; c != nil {
-			c.since = qs.now()
-		}
-	}
-}
-
-// isStuck needs mu.
-func (qs *queues) isStuck(key []byte) bool {
-	c := qs.contended[string(key)]
-	return c != nil && qs.now()-c.since > stuckAfter
-}
-
-func (qs *queues) needsStuckKey(t *pb.Txn) bool {
-	qs.mu.Lock()
-	defer qs.mu.Unlock()
-	for key := range keys.NamedBy(t) {
-		if qs.isStuck(key) {
-			return true
-		}
-	}
-	return false
-}
-
 // join adds a member to its queue. It returns the queue if that is new, for the caller to start.
 func (qs *queues) join(m *member, ranges []*pb.Span) *queue {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
 	var room [256]byte
 	name := nameOf(m, ranges, room[:0])
-	if qs.contendLocked(m.contended, 1); m.clears {
+	if m.clears {
 		m.ranges = slices.Clone(ranges)
 	}
 	if q := qs.byName[string(name)]; q != nil && qs.mayJoin(m, q) {
@@ -291,39 +217,52 @@ func nameOf(m *member, ranges []*pb.Span, name []byte) []byte {
 		add(s.Start)
 		add(s.End)
 	}
-	for _, key := range m.contended {
+	for _, key := range m.awaited {
 		add(key)
 	}
 	return name
 }
 
-// next takes a queue's next group, and returns it with its deadline. If there is none, the queue ends.
-func (qs *queues) next(q *queue, spread func([]*member) ([]*pb.Span, int)) (members []*member, deadline time.Duration) {
+// refill moves a queue's newcomers to its backlog, and sets the deadline of its next group. If there are no members, the queue ends.
+func (qs *queues) refill(q *queue) (goesOn bool) {
 	qs.mu.Lock()
 	defer qs.mu.Unlock()
-	qs.contendLocked(q.counted, -1)
-	if q.counted = q.counted[:0]; len(q.waiting) == 0 {
-		if qs.byName[q.name] == q {
-			delete(qs.byName, q.name)
+	if len(q.backlog) == 0 {
+		q.backlog, q.waiting = q.waiting, nil
+	}
+	q.backlog, q.waiting, q.until = append(q.backlog, q.waiting...), nil, sched.Forever
+	for _, m := range q.backlog {
+		q.until = min(q.until, m.deadline)
+	}
+	if len(q.backlog) == 0 && qs.byName[q.name] == q {
+		delete(qs.byName, q.name)
+	}
+	return len(q.backlog) > 0
+}
+
+// next takes the members of a queue's next group, or returns nil.
+func (c *Coordinator) next(q *queue) (members []*member) {
+	leaves := func(m *member) bool {
+		if m.clears && !c.hasTimeToClear(m) {
+			c.enqueue(m)
+			return true
 		}
-		return nil, 0
+		return c.leavesIfCancelled(m)
 	}
-	n, size := 0, 0
-	q.until = q.waiting[0].deadline
-	for _, m := range q.waiting {
-		if q.until = min(q.until, m.deadline); n < maxMembers && size < groupBytes {
-			n, size = n+1, size+m.size
+	for c.queues.refill(q) {
+		before := len(q.backlog)
+		if q.backlog = slices.DeleteFunc(q.backlog, leaves); len(q.backlog) < before {
+			continue // with a later deadline
 		}
+		n, size := 0, 0
+		for ; n < min(len(q.backlog), maxMembers) && size < groupBytes; n++ {
+			size += q.backlog[n].size
+		}
+		if q.clearing {
+			q.ranges, n = c.spread(q.backlog[:n])
+		}
+		members, q.backlog = q.backlog[:n:n], slices.Clone(q.backlog[n:])
+		return members
 	}
-	if q.clearing {
-		q.until = min(q.until, qs.now()+clearingLimit)
-		q.ranges, n = spread(q.waiting[:n])
-	} else {
-		q.contended = q.waiting[0].contended
-	}
-	members, q.waiting = q.waiting[:n:n], append([]*member(nil), q.waiting[n:]...)
-	for _, m := range members {
-		q.counted = append(q.counted, m.contended...)
-	}
-	return members, q.until
+	return nil
 }
