@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"os"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -228,7 +227,7 @@ func (r *Replica) propose() (did bool) {
 	}
 	p := &r.lead.pipeline
 	for p.proposed < len(p.inflight) && (len(p.entries) < maxEntriesInFlight || p.urgent && len(p.entries) < maxUrgentInFlight || p.gathered >= entryBytes) {
-		if (r.env.Gather || r.awaitsCompany()) && !p.urgent && p.gathered < entryBytes {
+		if r.env.Gather && !p.urgent && p.gathered < entryBytes {
 			r.env.Host.Gathering(r)
 			break
 		}
@@ -236,15 +235,6 @@ func (r *Replica) propose() (did bool) {
 		did = true
 	}
 	return did
-}
-
-var lazyResolves = os.Getenv("EBB_TRIAL") == "lazy"
-
-// awaitsCompany reports whether nothing has gathered but recent resolves that nobody waits for.
-func (r *Replica) awaitsCompany() bool {
-	gathered := r.lead.inflight[r.lead.proposed:]
-	return lazyResolves && r.conflicts.Waiting() == 0 && r.env.Clock.Now()-gathered[0].command.Stamp < 50_000 &&
-		!slices.ContainsFunc(gathered, func(p proposal) bool { return p.frees == nil })
 }
 
 // nextEntry encodes the next entry, a pb.Commands of about entryBytes.

@@ -3,7 +3,6 @@ package txn
 import (
 	"bytes"
 	"cmp"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -66,8 +65,6 @@ type share struct {
 	err    error
 }
 
-var noHurry = os.Getenv("EBB_TRIAL") == "nohurry"
-
 // absent holds the place of a member that has left.
 var absent = &pb.Txn{}
 
@@ -101,7 +98,7 @@ func (c *Coordinator) startGroup(q *queue) {
 	default:
 		g.awaited = first.awaited
 	}
-	g.urgent = g.round != 0 && !noHurry || len(members) > 1 || q.clearing || g.awaited != nil || c.heat.locksBusy(first.txn, q.ranges[0])
+	g.urgent = g.round != 0 || len(members) > 1 || q.clearing || g.awaited != nil || c.heat.locksBusy(first.txn, q.ranges[0])
 	g.shares = slices.Grow(g.room.shares[:0], len(q.ranges)-1)[:len(q.ranges)-1]
 	g.unanswered.Store(int32(len(g.shares)) + 1)
 	for i, bounds := range q.ranges[1:] {
