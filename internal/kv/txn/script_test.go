@@ -50,6 +50,7 @@ type script struct {
 
 func (s *script) Heard() (uint64, error) { return s.heard, nil }
 func (s *script) Small() bool            { return s.small }
+func (*script) Far() bool                { return true }
 func (*script) NoteCovered(int64)        {}
 
 func (s *script) AwaitRound(ctx context.Context, round uint64) error {
@@ -131,5 +132,5 @@ func (s *script) Send(_ string, req *pb.Request, done func(*pb.Response)) { s.se
 
 func (s *script) send(req *pb.Request, done func(*pb.Response)) {
 	s.asked = append(s.asked, done)
-	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole", "conditions", "then", "follows_low"))
+	s.printf("%d: %s", len(s.asked), kvtest.Format(&pb.Request{Op: req.Op}, "id", "deadline", "age", "txn", "whole", "conditions", "then"))
 }
