@@ -42,7 +42,7 @@ func init() {
 			{"kv/replica.addPart", "range l.Members {", "range l.Members[:min(1, len(l.Members))] {"},
 		}},
 		{name: "a group's commit is taken for lost when it is interrupted", edits: []edit{
-			{"kv/txn.committed", "forSender(err); pb.Is(err, pb.Code_INTERRUPTED)", "$0 && false"},
+			{"kv/txn.fail", "!pb.Is(err, pb.Code_INTERRUPTED)", "true"},
 		}},
 
 		// Exactly once.
@@ -50,7 +50,7 @@ func init() {
 			{"kv/concurrency.HoldsTry", "return len(l.Members) > 0 &&", "return false &&"},
 		}},
 		{name: "a group locks a try that its retry has overtaken", script: true, edits: []edit{
-			{"kv/replica.CheckMember", "keys.HasAnchor(t) || ", ""},
+			{"kv/replica.CheckTry", "anchor != nil || ", ""},
 		}},
 		{name: "a group leaves no receipt at a member's anchor", script: true, edits: []edit{
 			{"kv/replica.applyResolve", "r.leaveReceipts(l, res.Outcome)", ""},
@@ -81,13 +81,19 @@ func init() {
 			{"kv/txn.txnsFor", "if !namesAny(t, span) {", "if !namesAny(t, span) || g.queue.clearing && i > 0 && span == g.shares[len(g.shares)-1].span {"},
 		}},
 		{name: "clearing: a member is given the refusal of a range that is not its own", script: true, edits: []edit{
-			{"kv/txn.leaveOut", "left.Error != nil && m.clears:", "false:"},
+			{"kv/txn.hear", "left.Error != nil && m.clears:", "false:"},
 		}},
-		{name: "clearing: groups that wait keep the keys from it", script: true, edits: []edit{
-			{"kv/commit.prepareGroup", "p.sendToClearing(q, result.LeftOut)", ""},
+		{name: "clearing: a member that is often left out is never waited for", script: true, edits: []edit{
+			{"kv/txn.startGroup", "m.passed >= oftenPassed", "m.passed < 0"},
+		}},
+		{name: "clearing: a member that is nearly out of time stays", script: true, edits: []edit{
+			{"kv/txn.next", "m.clears && ", "false && "},
+		}},
+		{name: "clearing: a group waits for a stuck lock", script: true, edits: []edit{
+			{"kv/commit.admitGroup", "a.Brief = isBrief(g)", "a.Brief = len(g.Awaited) == 0"},
 		}},
 		{name: "clearing: a group passes the resolve of the one before", script: true, edits: []edit{
-			{"kv/commit.admitClearing", "l != nil && p.conflicts.Stands(l)", "false && p.conflicts.Stands(l)"},
+			{"kv/commit.admitGroup", "!bytes.Equal(l.Anchor, q.GetPrepare().GetLock().GetAnchor())", "true"},
 		}},
 	}...)
 }

@@ -30,7 +30,7 @@ func init() {
 		inRule("a span delete outside the spans goes unnoticed", "storage/mvcc/replay.go", " SpanSum: s.SpanSum,", ""),
 		inPlan("an undo is not told of switched span deletes", "TestAnUndoFindsItsSpanDeleteBesideADeadRange", "storage/query/switched.go", "len(d.SwitchedSince(q.To)) > 0", "false"),
 		inRule("a span delete counts whole on each page", "storage/query/chains_passes.go", "d.Sum(&pb.Span{End: c.result.Resume})", "d.Sum(keys.All())"),
-		inCluster("a span delete across ranges records no sum", "kv/txn/attempt.go", "ThenSpanSum: keys.Sum(keys.DeletedBySpans(t.Then)), ", ""),
+		inCluster("a span delete across ranges records no sum", "kv/txn/in_place.go", "ThenSpanSum: keys.Sum(keys.DeletedBySpans(t.Then)), ", ""),
 		inRule("left keys count as outside", "cluster/repair/left.go", "if !p.readsLeft() ||", "if true ||"),
 		inRule("a write that is off is not counted", rule, "if w.Counted = chosen || r.Suspects.Has(w.At); w.On {", "if w.Counted = w.On && (chosen || r.Suspects.Has(w.At)); w.On {"),
 		inRule("an undo puts a write back on another base", ledger, "if s.role == chain.Returns && s.moved {", "if s.role == chain.Returns && s.moved && s.kind == chain.Add {"),

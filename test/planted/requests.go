@@ -18,7 +18,7 @@ func init() {
 			{"kv/replica.checkSinceRewind", "r.env.rewinds.after(t)", "false"},
 		}},
 		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
-			{"kv/commit.Prepare", "p.replica.CheckSinceRewind(asked.Txn)", "nil"},
+			{"kv/commit.Prepare", "p.replica.CheckTry(asked.Txn, nil, false)", "error(nil)"},
 			{"kv/replica.CheckMember", "m.Part, p.checkSinceRewind", "m.Part, func(*pb.Txn) error { return nil }"},
 		}},
 		{name: "a node that wakes sends a request again under a new date", scenario: "TestFrozenNodeDoesNotMakeAnOldChange", edits: []edit{

@@ -32,7 +32,7 @@ type Group struct {
 	Members []*Txn `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// The members' keys within this span are the range's.
 	Span *Span `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
-	// The first member waits for these keys as it would alone. Any other key that is taken leaves its members out.
+	// Keys that members have found taken, whose locks the group is to wait for. Outside the clearing queue, every member needs them all.
 	Awaited [][]byte `protobuf:"bytes,3,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	// Lower is older, and wins conflicts.
 	Age int64 `protobuf:"varint,4,opt,name=age,proto3" json:"age,omitempty"`
@@ -44,7 +44,7 @@ type Group struct {
 	Delegated bool `protobuf:"varint,7,opt,name=delegated,proto3" json:"delegated,omitempty"`
 	// The group is the clearing queue's, or the delegated member is to join that. A member may then have no key in the range.
 	Clearing bool `protobuf:"varint,280,opt,name=clearing,proto3" json:"clearing,omitempty"`
-	// In a clearing group's prepare: the LockID of the group before it, whose resolve is on its way. The prepare waits for that.
+	// Release 0.5.0 sends these, and they are ignored.
 	FollowsHigh   uint64 `protobuf:"fixed64,281,opt,name=follows_high,json=followsHigh,proto3" json:"follows_high,omitempty"`
 	FollowsLow    uint64 `protobuf:"fixed64,282,opt,name=follows_low,json=followsLow,proto3" json:"follows_low,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -212,8 +212,8 @@ type GroupResult struct {
 	// From a commit, one for each member.
 	Results []*TxnResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	Heat    []*Heat      `protobuf:"bytes,4,rep,name=heat,proto3" json:"heat,omitempty"`
-	// Keys whose locks are wanted by the groups of several queues.
-	Tangled       [][]byte `protobuf:"bytes,280,rep,name=tangled,proto3" json:"tangled,omitempty"`
+	// From a node that a member was delegated to: its keys whose locks several queues want.
+	Contended     [][]byte `protobuf:"bytes,280,rep,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,9 +276,9 @@ func (x *GroupResult) GetHeat() []*Heat {
 	return nil
 }
 
-func (x *GroupResult) GetTangled() [][]byte {
+func (x *GroupResult) GetContended() [][]byte {
 	if x != nil {
-		return x.Tangled
+		return x.Contended
 	}
 	return nil
 }
@@ -419,13 +419,13 @@ const file_group_proto_rawDesc = "" +
 	"followsLow\"E\n" +
 	"\x06Locked\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
-	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\"\xcb\x01\n" +
+	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\"\xcf\x01\n" +
 	"\vGroupResult\x12*\n" +
 	"\bleft_out\x18\x01 \x03(\v2\x0f.ebb.v1.LeftOutR\aleftOut\x12&\n" +
 	"\x06locked\x18\x02 \x03(\v2\x0e.ebb.v1.LockedR\x06locked\x12+\n" +
 	"\aresults\x18\x03 \x03(\v2\x11.ebb.v1.TxnResultR\aresults\x12 \n" +
-	"\x04heat\x18\x04 \x03(\v2\f.ebb.v1.HeatR\x04heat\x12\x19\n" +
-	"\atangled\x18\x98\x02 \x03(\fR\atangled\"\\\n" +
+	"\x04heat\x18\x04 \x03(\v2\f.ebb.v1.HeatR\x04heat\x12\x1d\n" +
+	"\tcontended\x18\x98\x02 \x03(\fR\tcontended\"\\\n" +
 	"\aLeftOut\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12#\n" +
 	"\x05error\x18\x02 \x01(\v2\r.ebb.v1.ErrorR\x05error\x12\x14\n" +

@@ -68,7 +68,7 @@ func (m *GroupResult) decode(data []byte, borrow bool) error {
 		case 4:
 			d.check(appendNew(&m.Heat).decode(d.delimited(), borrow))
 		case 280:
-			m.Tangled = append(m.Tangled, d.bytes())
+			m.Contended = append(m.Contended, d.bytes())
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -119,14 +119,14 @@ func (m *GroupResult) CloneVT() *GroupResult {
 		}
 		r.Heat = tmpContainer
 	}
-	if rhs := m.Tangled; rhs != nil {
+	if rhs := m.Contended; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
 			tmpBytes := make([]byte, len(v))
 			copy(tmpBytes, v)
 			tmpContainer[k] = tmpBytes
 		}
-		r.Tangled = tmpContainer
+		r.Contended = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -393,11 +393,11 @@ func (m *GroupResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Tangled) > 0 {
-		for iNdEx := len(m.Tangled) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Tangled[iNdEx])
-			copy(dAtA[i:], m.Tangled[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tangled[iNdEx])))
+	if len(m.Contended) > 0 {
+		for iNdEx := len(m.Contended) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Contended[iNdEx])
+			copy(dAtA[i:], m.Contended[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Contended[iNdEx])))
 			i--
 			dAtA[i] = 0x11
 			i--
@@ -653,8 +653,8 @@ func (m *GroupResult) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Tangled) > 0 {
-		for _, b := range m.Tangled {
+	if len(m.Contended) > 0 {
+		for _, b := range m.Contended {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}

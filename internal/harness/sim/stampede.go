@@ -62,7 +62,7 @@ const (
 	groupsOfSeveral      = "groups of several transactions"
 	groupsAwayFromAnchor = "groups decided away from their anchors"
 	delegated            = "transactions delegated to their home"
-	clearingGroups       = "groups that cleared tangled keys"
+	clearingGroups       = "groups that cleared contended keys"
 	groupsThatWaited     = "groups that waited for a key"
 )
 

@@ -16,9 +16,8 @@ func (s *script) groupRequest(op string, id *pb.LockID, span *pb.Span, l *kvtest
 		g.Awaited = [][]byte{[]byte(key)}
 	}
 	switch op {
-	case "prepare-group": // await= decided-at=, and for a clearing group follows=
-		g.FollowsLow = uint64(l.Int("follows", 0))
-		g.Clearing = g.FollowsLow != 0
+	case "prepare-group": // await= decided-at= --clearing
+		g.Clearing = l.Flag("clearing")
 		lock := &pb.Lock{Id: id, Spans: []*pb.Span{span}, Deadline: now + 2_000_000, Anchor: []byte(cmp.Or(l.Option("decided-at"), "afar"))}
 		return &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{Lock: lock, Group: g}}}
 	case "commit-group": // the locked keys, each with its value; await=

@@ -22,8 +22,8 @@ func (c *Coordinator) delegate(m *member, to []byte) {
 			case err != nil:
 				m.answer(pb.Failure(forSender(err)))
 			case len(result.LeftOut) == 0:
-				c.heat.learn(g.Members, keys.All(), result.Heat)
-				c.clearing.contended.note(c.rt.Mono(), result.Tangled...)
+				c.heat.learn([]*member{m}, keys.All(), result.Heat)
+				c.clearing.contended.note(c.rt.Mono(), result.Contended...)
 				c.answerCovered(m, result.Results[0])
 			case result.LeftOut[0].Error != nil:
 				m.answer(pb.Failure(result.LeftOut[0].Error))
@@ -57,7 +57,7 @@ func (c *Coordinator) Adopt(req *pb.Request, done func(*pb.Response)) {
 	g, timeout := req.GetCommit().Group, time.Duration(req.TimeoutMs)*time.Millisecond
 	m, ok := c.admit(g.Members[0], c.rt.Mono()+timeout-min(timeout/5, 2*mostLate), func(response *pb.Response) {
 		if result := response.GetTxn(); result != nil {
-			reply(&pb.GroupResult{Results: []*pb.TxnResult{result}, Heat: c.heat.of(g.Members[0]), Tangled: c.clearing.contended.of(c.rt.Mono(), g.Members[0])})
+			reply(&pb.GroupResult{Results: []*pb.TxnResult{result}, Heat: c.heat.of(g.Members[0]), Contended: c.clearing.contended.of(c.rt.Mono(), g.Members[0])})
 		} else {
 			reply(&pb.GroupResult{LeftOut: []*pb.LeftOut{{Error: response.Error}}})
 		}

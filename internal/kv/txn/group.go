@@ -241,7 +241,7 @@ func (g *group) prepared() {
 
 // hear takes a range's answer. It answers the members that have been left out, or finds them another way.
 func (g *group) hear(span *pb.Span, result *pb.GroupResult) {
-	g.heat.learn(g.txns, span, result.Heat)
+	g.heat.learn(g.members, span, result.Heat)
 	for _, left := range result.LeftOut {
 		m := g.members[left.Member]
 		switch g.members[left.Member] = nil; {

@@ -70,10 +70,13 @@ func (h *heat) of(t *pb.Txn) (reports []*pb.Heat) {
 	return reports
 }
 
-// learn takes the reports on the keys that some transactions write within a span. Those without one have cooled.
-func (h *heat) learn(txns []*pb.Txn, within *pb.Span, reports []*pb.Heat) {
-	for _, t := range txns {
-		for _, w := range t.Then {
+// learn takes the reports on the keys that some members write within a span. Those without one have cooled.
+func (h *heat) learn(members []*member, within *pb.Span, reports []*pb.Heat) {
+	for _, m := range members {
+		if m == nil {
+			continue
+		}
+		for _, w := range m.txn.Then {
 			if slot, name := h.slot(w.Key); slot.Load()&^rateBits == name && keys.Contains(within, w.Key) &&
 				!slices.ContainsFunc(reports, func(hot *pb.Heat) bool { return bytes.Equal(hot.Key, w.Key) }) {
 				slot.Store(0)

@@ -22,7 +22,7 @@ func TestHomeFollowsHeat(t *testing.T) {
 		{"a higher key is a little hotter", "", hot("c", 2000), "b"},
 		{"the home has cooled", "b", nil, "c"},
 	} {
-		h.learn([]*pb.Txn{{Then: writes}}, keys.Point([]byte(step.homed)), step.reports)
+		h.learn([]*member{{txn: &pb.Txn{Then: writes}}}, keys.Point([]byte(step.homed)), step.reports)
 		if got := string(h.home(writes)); got != step.want {
 			t.Errorf("%s: the home is %q, want %q", step.why, got, step.want)
 		}
