@@ -237,7 +237,7 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 		a.current = place
 	}
 	took := now - f.sent
-	a.quickest = min(took, a.quickest+10*time.Microsecond)
+	a.quickest = min(took, cmp.Or(a.quickest, took)*33/32)
 	if from == a.Self && place > 0 {
 		// A relay needs two trips and a wait for this one. By the node's own pace it would always be late, and never be asked again.
 		took *= 3
