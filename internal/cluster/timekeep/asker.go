@@ -23,8 +23,6 @@ const (
 	probeEvery = 250 * time.Millisecond
 	// stallAfter is how long a node goes without the round that it needs before it refuses writes, and no longer queues them.
 	stallAfter = 2 * time.Second
-	// farRound is a time that no round beats between zones that are 2 ms apart. Near ones beat it often, even through a relay and under load.
-	farRound = 1800 * time.Microsecond
 	// There is a gap if the clock moves by more than shortestGap and twice the usual time of a round, or else by more than longestGap,
 	// from the offer of one round to the end of the next. That is what a pause, a revert or an outage looks like.
 	shortestGap, longestGap = 20 * time.Millisecond, 200 * time.Millisecond
@@ -50,8 +48,8 @@ type asker struct {
 	since time.Duration
 	// stalled says that it has lasted for stallAfter. The asker goes on asking until it ends, though nobody waits.
 	stalled, closed bool
-	// usual and spread follow the time that rounds take. quickest is the least, and creeps up so as to forget.
-	usual, spread, quickest time.Duration
+	// usual and spread follow the time that rounds take.
+	usual, spread time.Duration
 
 	// relays is from RelaysOf, for the members and the epoch in routed. current is the place in it of the one that is asked first.
 	relays  []uint32
@@ -237,7 +235,6 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 		a.current = place
 	}
 	took := now - f.sent
-	a.quickest = min(took, cmp.Or(a.quickest, took)*33/32)
 	if from == a.Self && place > 0 {
 		// A relay needs two trips and a wait for this one. By the node's own pace it would always be late, and never be asked again.
 		took *= 3

@@ -247,13 +247,6 @@ func (r *Rounds) Gaps() (count uint64, steady bool) {
 	return a.gaps, !a.stalled && !a.afterGap() && (a.since == 0 || now-a.since < a.patience())
 }
 
-// Far reports whether even the quickest of the last rounds were slow, as when zones are far apart.
-func (r *Rounds) Far() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.asker.quickest >= farRound
-}
-
 // Unavailable returns the error for a write that can wait no longer for its round.
 func (r *Rounds) Unavailable() error {
 	r.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -216,6 +217,10 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 	if c.Resolve != nil {
 		l := r.lockTable().Find(c.Resolve.Id)
 		return r.conflicts.Waiting() > 0 || l != nil && l.Fence != nil
+	}
+	// Two waits for a batch take longer than a round trip. Skipping them costs a ninth more CPU, so it is only for zones that are far apart.
+	if (c.Lock != nil || q.GetCommit() != nil) && r.group.Distant(1500*time.Microsecond) {
+		return true
 	}
 	return q.HasClaim() || q.Group().GetUrgent() || q.IsFence() || c.Stage != nil && (c.Stage.Fix == nil || c.Stage.Fix.Fenced) || q.Meta
 }

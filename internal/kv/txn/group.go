@@ -36,7 +36,7 @@ type group struct {
 	age             int64
 	// round is the latest of the members'.
 	round uint64
-	// urgent says that its commands wait for no batch, which costs CPU: zones are far apart, or others are likely to be waiting for its keys.
+	// urgent says that its commands wait for no batch, since others are likely to be waiting for its keys.
 	urgent, inPlace bool
 	// awaited are keys that its members have found taken, whose locks it waits for.
 	awaited [][]byte
@@ -98,7 +98,7 @@ func (c *Coordinator) startGroup(q *queue) {
 	default:
 		g.awaited = first.awaited
 	}
-	g.urgent = g.round != 0 && c.cfg.Rounds.Far() || len(members) > 1 || q.clearing || g.awaited != nil || c.heat.locksBusy(first.txn, q.ranges[0])
+	g.urgent = len(members) > 1 || q.clearing || g.awaited != nil || c.heat.locksBusy(first.txn, q.ranges[0])
 	g.shares = slices.Grow(g.room.shares[:0], len(q.ranges)-1)[:len(q.ranges)-1]
 	g.unanswered.Store(int32(len(g.shares)) + 1)
 	for i, bounds := range q.ranges[1:] {

@@ -16,7 +16,6 @@ type Rounds interface {
 	Heard() (round uint64, err error)
 	AwaitRound(ctx context.Context, round uint64) error
 	Small() bool
-	Far() bool
 	NoteCovered(at int64)
 }
 

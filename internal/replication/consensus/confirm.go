@@ -69,6 +69,16 @@ func (g *Group) EchoedByAll() uint64 {
 	return turn
 }
 
+// Distant reports whether the group has followers, and each is at least a round trip away, leaving aside what the nodes' own queues add.
+func (g *Group) Distant(trip time.Duration) bool {
+	for _, f := range g.others {
+		if !f.peer.Silent(g.now()) && f.peer.Quickest-f.peer.Lag-g.env.Lag < trip {
+			return false
+		}
+	}
+	return len(g.others) > 0
+}
+
 // promptEcho is the longest that an echo may usually take, if it is to be waited for alone.
 const promptEcho = 5 * time.Millisecond
 
