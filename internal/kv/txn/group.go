@@ -92,7 +92,7 @@ func (c *Coordinator) startGroup(q *queue) {
 		c.renewContended(members)
 		for _, m := range members {
 			if m.passed >= oftenPassed {
-				g.awaited = append(g.awaited, m.awaited...)
+				g.awaited = withKeys(g.awaited, m.awaited...)
 			}
 		}
 	default:
@@ -253,7 +253,7 @@ func (g *group) hear(span *pb.Span, result *pb.GroupResult) {
 			m.answer(pb.Failure(left.Error))
 			continue
 		case len(left.Taken) > 0:
-			if m.await(left.Taken); m.clears {
+			if m.awaited = withKeys(m.awaited, left.Taken); m.clears {
 				m.passed++
 			}
 			if m.clears || g.heat.rate(left.Taken) > 0 {

@@ -65,10 +65,11 @@ func isSmall(t *pb.Txn, size int) bool {
 		!t.Yields && t.Claim == 0 && keys.NamesOnlyKeys(t)
 }
 
-func (m *member) await(key []byte) {
-	if i, found := slices.BinarySearchFunc(m.awaited, key, bytes.Compare); !found {
-		m.awaited = slices.Insert(slices.Clip(m.awaited), i, key)
-	}
+// withKeys adds to a sorted set, which it leaves as it is.
+func withKeys(set [][]byte, more ...[]byte) [][]byte {
+	set = slices.Concat(set, more)
+	slices.SortFunc(set, bytes.Compare)
+	return slices.CompactFunc(set, bytes.Equal)
 }
 
 type queue struct {
