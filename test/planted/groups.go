@@ -86,8 +86,8 @@ func init() {
 		{name: "clearing: a member that is often left out is never waited for", script: true, edits: []edit{
 			{"kv/txn.startGroup", "m.passed >= oftenPassed", "m.passed < 0"},
 		}},
-		{name: "clearing: a member that is nearly out of time stays", script: true, edits: []edit{
-			{"kv/txn.next", "m.clears && ", "false && "},
+		{name: "clearing: a member that is nearly out of time ends its group", script: true, edits: []edit{
+			{"kv/txn.startGroup", "g.began + min(", "g.began + min(q.until-g.began, "},
 		}},
 		{name: "clearing: a group waits for a stuck lock", script: true, edits: []edit{
 			{"kv/commit.admitGroup", "a.Brief = isBrief(g)", "a.Brief = len(g.Awaited) == 0"},

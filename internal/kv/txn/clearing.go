@@ -67,23 +67,13 @@ func (c *Coordinator) clearingAnswers() bool {
 // mayClear reports whether a member belongs in the clearing queue: it must lock a contended key, and no range of its own or of the queue is down.
 func (c *Coordinator) mayClear(m *member, home *pb.Span) bool {
 	now, wanted := c.rt.Mono(), m.clears
-	if m.passed >= mostPassed || int64(now) < c.clearing.restsUntil.Load() || !c.hasTimeToClear(m) {
+	if m.passed >= mostPassed || int64(now) < c.clearing.restsUntil.Load() || m.deadline-now < stuckAfter {
 		return false
 	}
 	for key := range keys.NamedBy(m.txn) {
 		wanted = wanted || !keys.Contains(home, key) && c.clearing.contended.has(now, key)
 	}
 	return wanted && !c.router.Leaderless(keys.OfTxn(m.txn)) && (m.clears || !c.router.LedElsewhere(clearingKey) || c.clearingAnswers())
-}
-
-// hasTimeToClear keeps out a member whose deadline could end the whole group.
-func (c *Coordinator) hasTimeToClear(m *member) bool {
-	return m.deadline-c.rt.Mono() >= c.clearing.limit()/2
-}
-
-// limit returns the time that the next group has.
-func (cl *clearing) limit() time.Duration {
-	return min(max(clearingLimit, 4*time.Duration(cl.took.Load())), restFor)
 }
 
 // contendedKeys has each for contendedFor.

@@ -87,8 +87,8 @@ func (c *Coordinator) startGroup(q *queue) {
 	case g.inPlace:
 		c.aside(members, g.runInPlace)
 		return
-	case q.clearing:
-		g.deadline = min(g.deadline, g.began+c.clearing.limit())
+	case q.clearing: // a member's deadline would end it for all, and then each would hold the busiest keys in turn
+		g.deadline = g.began + min(max(clearingLimit, 4*time.Duration(c.clearing.took.Load())), restFor)
 		c.renewContended(members)
 		for _, m := range members {
 			if m.passed >= oftenPassed {

@@ -243,17 +243,9 @@ func (qs *queues) refill(q *queue) (goesOn bool) {
 
 // next takes the members of a queue's next group, or returns nil.
 func (c *Coordinator) next(q *queue) (members []*member) {
-	leaves := func(m *member) bool {
-		if m.clears && !c.hasTimeToClear(m) {
-			c.enqueue(m)
-			return true
-		}
-		return c.leavesIfCancelled(m)
-	}
 	for c.queues.refill(q) {
-		before := len(q.backlog)
-		if q.backlog = slices.DeleteFunc(q.backlog, leaves); len(q.backlog) < before {
-			continue // with a later deadline
+		if q.backlog = slices.DeleteFunc(q.backlog, c.leavesIfCancelled); len(q.backlog) == 0 {
+			continue
 		}
 		n, size := 0, 0
 		for ; n < min(len(q.backlog), maxMembers) && size < groupBytes; n++ {
