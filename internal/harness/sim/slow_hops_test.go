@@ -3,6 +3,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// busyCounters is calls that do not wait for each other, on counters that are all as busy. One in twenty adds to two
+// busyCounters is calls that do not wait for each other, on counters that are all as busy, each in a range of its own. One in twenty adds to two
 // counters, three add to one, and the rest read one.
 type busyCounters struct {
 	hop      time.Duration
@@ -22,10 +23,10 @@ type busyCounters struct {
 }
 
 // offer returns how long each call took, in order, and how many failed.
-func (load busyCounters) offer(c *timed, d time.Duration) (took []time.Duration, failed int) {
-	c.network.Sturdy = true
+func (load busyCounters) offer(f *fleet, d time.Duration) (took []time.Duration, failed int) {
+	c := &timed{cluster: f.cluster, ctx: context.Background()}
 	calls, rng, clients := sched.NewGroup(c.driver), c.world.Rand, []*client.Client{c.client(), c.client(), c.client(), c.client()}
-	key := func(i int) []byte { return inRange(i%timedRanges, fmt.Sprint(i%load.counters)) }
+	key := func(i int) []byte { return []byte(tenant(i)) }
 	call := func(db *client.Client) {
 		ctx, cancel := c.driver.WithTimeout(c.ctx, 5*time.Second)
 		defer cancel()
@@ -61,10 +62,10 @@ func (load busyCounters) offer(c *timed, d time.Duration) (took []time.Duration,
 
 func BenchmarkBusyCountersOverSlowHops(b *testing.B) {
 	const ms = time.Millisecond
-	for _, load := range []busyCounters{{20 * ms, 100, 30}, {40 * ms, 100, 30}, {30 * ms, 50, 60}, {30 * ms, 10, 200}} {
+	for _, load := range []busyCounters{{30 * ms, 300, 30}, {30 * ms, 60, 60}, {30 * ms, 12, 200}} {
 		b.Run(fmt.Sprintf("hop=%v/counters=%d/each=%v", load.hop, load.counters, load.each), func(b *testing.B) {
-			runTimed(b, 6, func(c *timed) {
-				took, failed := load.offer(c, 10*time.Second)
+			inFleet(b, 6, load.counters/6, 0, func(f *fleet) {
+				took, failed := load.offer(f, 8*time.Second)
 				b.ReportMetric(0, "ns/op")
 				b.ReportMetric(float64(failed), "failed")
 				for _, percent := range []int{50, 90, 99} {

@@ -16,7 +16,7 @@ import (
 // Transactions among many busy keys, such as transfers between the hundred largest accounts, would make a queue for
 // every combination of keys. Each key's lock would pass through all of its queues in turn, at two rounds of replication each.
 //
-// So a hot key that a group has found taken counts as contended, and those that must lock one go to one node's clearing queue.
+// So a hot key that a member with a busy home has found taken counts as contended, and those that must lock one go to one node's clearing queue.
 // Its group takes members whatever their ranges, and locks each key once for them all. They are strangers, so it does not
 // wait long for a slow range. A member that it fails goes back to a queue for its own ranges. See journal/clearing.md.
 
