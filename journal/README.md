@@ -104,8 +104,9 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 
 - [wide-current-reads](wide-current-reads.md): Current reads past 256 ranges.
 - [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left.
-- [shorter-commit](shorter-commit.md): The first round beside the prepare, against parallel commits. Modelled, and not built.
-- [clearing](clearing.md): One queue for transfers among many busy keys.
+- [shorter-commit](shorter-commit.md): The first round beside the prepare, against parallel commits. What hurrying costs, and why resolves do not wait for company.
+- [clearing](clearing.md): One queue for transfers among many busy keys. **Partly superseded:** who goes there by [one-commit](one-commit.md).
+- [one-commit](one-commit.md): Every attempt is a group, and what a group waits for. Hot keys over slow hops.
 - [dividing-the-replica](dividing-the-replica.md): Taking order, concurrency and the commit protocol out of `Replica`.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [stalls](stalls.md): Stalls of seconds that turned out to be the client's.

@@ -1,5 +1,7 @@
 # Clearing transfers among many busy keys
 
+Who goes to the queue, and what its group waits for, are superseded by [one commit](one-commit.md).
+
 **Problem.** On a saturated cluster, transfers between Zipfian accounts had a p99 of 0.6 to 1.1 s, where a put's was a few tens of milliseconds.
 
 **Cause.** A [group](groups.md) takes transactions with the same home and the same other ranges. That serves one busy account, or one pair. But a hundred busy accounts that pay each other make a queue for each pair,

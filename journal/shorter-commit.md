@@ -1,4 +1,4 @@
-# A round trip less for a transaction across ranges (designed and modelled, not built)
+# A round trip less for a transaction across ranges
 
 ## The problem
 
@@ -109,6 +109,35 @@ Around it are failovers, a coordinator that may stop anywhere, locks that ask th
 | A retry with all of those at once | Stopped after ten minutes, with nothing wrong |
 
 It checks no liveness, so rule 3 is only argued. It has one prepared range, and no splits, deadlines, claims or clearing queue. A receipt is the anchor's version, and the reservation of an idempotency key is left out.
+
+## As built
+
+Rules 1 to 4 are in `kv/txn/rounds.go` and `order.AskEarly`. [One commit](one-commit.md) has what became of 9 to 11. Rules 5 to 8 were dropped.
+
+- "On time" is the test that reads by round already use: a round has ended within about 20 ms, and none is late. So only a busy node prepares early.
+- A round that is 250 ms late aborts the group, and the members are refused. Their senders try again, and the anchor then makes them wait first. That needs no second way to retry.
+- **The design missed one case.** The round may bring the news that the epoch has become small, and then it does not suffice. The range used to look again after the wait, so now the coordinator does.
+- A transaction that is alone in its group still hears its round first. A false condition answers it with the prepare's stamp, and a caller may read as of that.
+
+Reads by round need a new leader to log no lock before its first stamp is covered. Each range sees to that itself, whatever the coordinator has heard, so the two rules do not meet. That is argued, and run in the storms, and not modelled in one.
+Five planted faults cover the waits. The model's other mistakes about rounds, aborts and retries had faults already, and those about lazy resolves have no code.
+
+`BenchmarkDistantZones` in the simulator, on 36 nodes, with Zipfian keys. One seed each: a transfer's median, and then the mix's p99, in ms.
+
+| | Three zones | One dead | Messages a call |
+|---|---|---|---|
+| Before | 21.6; 21.7 | 22.3; 22.6 | 1.89 |
+| The round beside the prepare | 18.9; 19.4 | 20.5; 21.5 | 1.88 |
+| **And no wait for a batch** | **14.5; 17.4** | **15.9; 19.3** | 1.99 |
+
+**Hurrying is dear.** `12x2/billing/steady` ran three times each way, with a switch in one binary ("Trial: resolves that wait for company, and locks that wait for the batch").
+It cost 193, 189 and 190 µs an operation against 186, 170 and 163, for a transfer's median of 5.0 ms against 8.6. Near zones have that time to spare, so a leader hurries only if every follower is 1.5 ms away.
+I first went by the quickest round of the timekeepers. With a zone dead the p99 was then 20.6 ms, probably because one zone had a quorum of them.
+
+**Lazy resolves gained nothing that I could measure.** In the same trial a resolve waited up to 50 ms for another command, unless a request waited. Saturated transfers cost 189, 196 and 179 µs with it, and 200, 169 and 207 without.
+A saturated range already gathers its commands behind the one entry in flight. Requests by node were not built: frames to one node already share a packet, and all the routing and receiving of requests, the client's too, is about a seventh of the profile.
+
+**What stands in the way** of cheaper ranges is that each is a Raft group with two entries on three replicas. In a profile of saturated transfers, system calls are 14%, applying 13%, the memtable 6% and allocation 9%, and no function of Ebb's own is over 2%.
 
 ## Wrong guesses
 

@@ -1,0 +1,63 @@
+# One driver for every attempt, and what a group waits for
+
+## The problem
+
+A transaction across ranges had two coordinators: a task for a lone attempt, and callbacks for a [group](groups.md). Waiting for a key had grown a mechanism for each trouble: a table of waiters at the coordinator,
+prepares in a fixed order, the ranges' search for tangled keys, the turning away of waiting groups, and the id of the group before. And when hops took 20 to 40 ms, transfers among hot keys timed out.
+
+## What could be merged
+
+I had hoped to delete the lone prepare and commit. But nodes of 0.5.0 send both forms and expect both, so a range must serve both for as long as an upgrade rolls. A span or a large value also needs its part judged where it lies.
+So the lone form stays as the way to judge a part in place, which needs no new message and no gate. A transaction that needs it is a group of one, and shares the set-up, the retries, the cancels and the clean-up.
+That is rule 9 of [the design](shorter-commit.md) for a whole transaction. Nothing asked for a group that mixes the two.
+
+## Which mechanisms still paid
+
+Each was switched off alone in the simulator. The figures are transfers a second, from one seed.
+
+| Without | Three of eight busy accounts | A hot pair | 100 Zipfian accounts |
+|---|---|---|---|
+| Nothing | 4,713 | 2,347 | 2,378 |
+| The clearing queue | 133 | | |
+| Turning away the groups that wait | 335 | | |
+| Delegating to the home | 4,705 | 1,497 | 2,493 |
+| Ordered prepares | 4,805 | 2,347 | 2,378 |
+| The search for tangles: any key that is found taken is cleared | 4,819 | 1,962 | 2,486 |
+
+Clearing had made the ordered prepares needless. The search for tangles only kept a hot pair at its own home, which matters, since a cluster may have thousands of those and has one clearing queue.
+Turning away was needed only because the clearing group never waited, and so starved.
+
+## The rule
+
+- A group waits briefly for whatever will pass by itself: the resolve of its own home's last group, and the readers that waited for that. So a hot pair never finds its key taken.
+- It does not wait for another home's lock. A hot key that is found so, by a member whose home is busy, is contended, and goes to the clearing queue. The ranges look for nothing.
+- The clearing group waits by age for the keys of a member that it has left out three times. So it cannot starve, and nobody is turned away.
+- A member is delegated to its home if it must lock a busy key. The heat says that, so the coordinator keeps no table of waiters.
+
+| Tried | Result |
+|---|---|
+| Every group waits for every lock, by age | 1,498 a second among 100 accounts, for 2,378. Probably the clearing group waits for a lock whose commit waits for the clearing group, and each such cycle lasts 50 ms. |
+| The time that a holder of locks may wait follows the time that locks take | Worse over slow hops in three cases of four |
+| Any warm key that is found taken is contended | Best where 50 keys are each written 12 times a second. But among 300 that are half as busy, 138 calls failed where none had, and 4,353 on real processes. |
+| That, with no limit on the size of a clearing group | 81 failed. The group takes as long as its slowest range, and holds every key all the time. |
+| Members that find their home taken are cleared too | No gain, and a p99 of 130 ms for 100 among 100,000 accounts |
+
+## Slow hops
+
+A clearing group had the earliest deadline of its members. Once a backlog formed, one that was nearly out of time ended the group for all, the node stopped clearing for 2 s, and the backlog grew.
+The group now has its own time, which is four times what the last one took, from 0.5 to 2 s. My first cure sent such members back to their queues, and recursed for ever on one that had become alone. Two seeds in 2,500 and the black-box test found that.
+
+`BenchmarkBusyCountersOverSlowHops` has hops of 30 ms, and one call in twenty is a transfer. These are the calls that failed in 8 s, and the p99 in seconds, from one seed.
+
+| Counters; calls a second for each | Before | Now |
+|---|---|---|
+| 300; 30 | 0; 0.83 | 0; 0.71 |
+| 60; 60 | 712; 5 | 584; 5 |
+| 12; 200 | 637; 5 | 0; 1.9 |
+
+`TestSwampedNodesRecoverFromALostZoneWithHotKeys` failed 380 calls before and 3 now, in one run each on a crowded machine. It still fails, since its p99 is 1.1 to 1.7 s and must be under 1.
+
+**What is left** is the middle row. A lock lasts six to eight hops, so a key that is locked three times a second is locked nearly always, and a commit that finds its home locked keeps its own lock meanwhile.
+Those keys are too busy for a queue each and too many for one group. Only a shorter lock would help.
+
+**What it costs.** Where half of the callers use `Update` on the same eight accounts, 220 transfers a second get through, where 260 did. While an upgrade rolls, a coordinator of 0.5.0 hears of no tangles from newer ranges, and so clears less.
