@@ -42,6 +42,12 @@ Turning away was needed only because the clearing group never waited, and so sta
 | That, with no limit on the size of a clearing group | 81 failed. The group takes as long as its slowest range, and holds every key all the time. |
 | Members that find their home taken are cleared too | No gain, and a p99 of 130 ms for 100 among 100,000 accounts |
 
+## Updates that add to a hot key
+
+An `Update` was always alone, since it may have turns to use up. One that pays an invoice and adds to a shared balance therefore locked that balance, and 32 callers made 98 a second in the simulator.
+A first try that has seen no claims has no turn. If it also adds, it now goes as a plain transaction, and they make 1,239 a second.
+Grouping every first try took 4 ms off the median of updates among 120,000 accounts, with hops of 2 ms. But among six accounts the p99 rose from 1.25 to 1.52 s, since a group waits where an update should queue for its turn.
+
 ## Slow hops
 
 A clearing group had the earliest deadline of its members. Once a backlog formed, one that was nearly out of time ended the group for all, the node stopped clearing for 2 s, and the backlog grew.

@@ -55,6 +55,31 @@ func TestAddsToOneKeyDoNotWaitForEachOther(t *testing.T) {
 	})
 }
 
+// Each update reads a key of its own, and adds to one that they all share. Alone, each would lock that in turn.
+func TestUpdatesThatAddToOneKeyDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	runTimed(t, 5, func(c *timed) {
+		total, made := inRange(0, "total"), 0
+		stop := c.repeat(32, func(db *client.Client, worker, i int) error {
+			invoice := inRange(1+(worker+i)%(timedRanges-1), fmt.Sprint(worker))
+			_, err := db.Update(c.ctx, [][]byte{invoice}, func([]client.Version) ([]client.Write, error) {
+				return []client.Write{client.Put(invoice, []byte("paid")), client.Add(total, 1)}, nil
+			})
+			c.must(err)
+			made++
+			return err
+		})
+		c.driver.Sleep(2 * time.Second)
+		rate := stop()
+		if t.Logf("%d updates a second", rate); rate < 500 {
+			t.Error("that is too few")
+		}
+		if v, err := c.client().Get(c.ctx, total); string(v.Value) != fmt.Sprint(made) {
+			t.Errorf("after %d updates the total is %s: %v", made, v.Value, err)
+		}
+	})
+}
+
 // BenchmarkTransfersByAdd has 64 clients transfer without a pause, in virtual time, from one of a few hot
 // accounts to another of them or to an account of their own. It shows only what waits for what.
 func BenchmarkTransfersByAdd(b *testing.B) {

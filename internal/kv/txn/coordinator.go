@@ -121,6 +121,8 @@ func (c *Coordinator) Run(t *pb.Txn, anchorRange *pb.Span, earlier *pb.TxnResult
 	case earlier != nil:
 		c.aside([]*member{m}, func() { m.answer(respond(earlier, c.complete(t, earlier, deadline))) })
 	default:
+		// An update that has met no contention at the keys that it reads goes as a plain transaction, if it adds to some that may be hot.
+		t.Yields = t.Yields && (t.Claim != 0 || len(keys.Added(t.Then)) == 0)
 		if m.alone = !isSmall(t, m.size); keys.TxnWithin(t, anchorRange) { // its range has passed it on for want of a lock
 			m.alone, m.anchorRange = true, nil
 		}

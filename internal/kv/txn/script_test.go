@@ -75,7 +75,9 @@ func (s *script) run(lines []*kvtest.Line) {
 		switch word := l.Word(); word {
 		case "txn", "alone":
 			t := l.Txn()
-			t.Yields, t.Sequence = word == "alone", uint64(n+1)
+			if t.Sequence = uint64(n + 1); word == "alone" {
+				t.Tag = strings.Repeat("x", smallBytes)
+			}
 			home := keys.Overlapping(ranges, keys.Point(keys.Anchor(t)))[0]
 			var earlier *pb.TxnResult
 			if at := l.Int("committed", 0); at != 0 {
