@@ -19,7 +19,7 @@ func init() {
 		}},
 		{name: "a request from before a rewind is refused only at its anchor", scenario: "TestAbandonedWriteDoesNotLandBehindARewind", edits: []edit{
 			{"kv/commit.Prepare", "p.replica.CheckTry(asked.Txn, nil, false)", "error(nil)"},
-			{"kv/replica.CheckMember", "m.Part, p.checkSinceRewind", "m.Part, func(*pb.Txn) error { return nil }"},
+			{"kv/replica.CheckTry", "p.checkSinceRewind", "func(*pb.Txn) error { return nil }"},
 		}},
 		{name: "a node that wakes sends a request again under a new date", scenario: "TestFrozenNodeDoesNotMakeAnOldChange", edits: []edit{
 			{"kv/route.vouch", "case req.Clock > o.Expires:", "case false:"},
