@@ -13,8 +13,8 @@ import (
 // needs the memory, since it refuses every member that was sent before it began. So the removal of such a decision
 // rides on the range's next command, usually while the applied record still carries it. Otherwise sweep.go removes it.
 
-// maxRiders bounds the removals that one command takes along.
-const maxRiders = 1024
+// maxPiggybacked bounds the removals that one command takes along.
+const maxPiggybacked = 1024
 
 // forgetting is a leader's part in that.
 type forgetting struct {
@@ -40,10 +40,10 @@ func (p *Participant) Forget(q *concurrency.Guard, f *pb.Forget) (answered bool)
 	return p.replica.Reply(q, &pb.Response{})
 }
 
-// AddRiders has a command that is about to be logged remove the spent decisions, and reports whether there were any.
-func (p *Participant) AddRiders(c *pb.Command) bool {
+// Piggyback has a command that is about to be logged remove the spent decisions, and reports whether there were any.
+func (p *Participant) Piggyback(c *pb.Command) bool {
 	lead := p.term
-	n := min(len(lead.spent), maxRiders)
+	n := min(len(lead.spent), maxPiggybacked)
 	if n == 0 {
 		return false
 	}

@@ -53,7 +53,7 @@ func (p *Participant) Sweep() (awake, swept bool) {
 }
 
 // WatchesLocks reports whether a lock may soon be overdue. Ticking the tens of thousands of fences of a wide rewind would leave
-// a small node no time to fence the rest. So such a range sleeps until its fence is overdue, and while it is chased, unless a request waits in it.
+// a small node no time to fence the rest. So such a range sleeps until its fence is overdue, and while it is pushed, unless a request waits in it.
 func (p *Participant) WatchesLocks() bool {
 	return slices.ContainsFunc(p.replica.Locks().All(), func(l *concurrency.Lock) bool {
 		return l.Fence == nil || !l.Pushing && p.stripe.Clock.Now() >= p.stripe.Recoverer.FenceDeadline(l.Lock)

@@ -175,7 +175,7 @@ func (r *Replica) logProposal(next proposal) {
 		q.fail(pb.Errorf(pb.Code_LIMIT, "the transaction's keys, with those in the spans that it deletes, are too many bytes for one range"))
 		return
 	}
-	if r.txns.AddRiders(c) {
+	if r.txns.Piggyback(c) {
 		size = c.SizeVT()
 	}
 	if len(p.inflight) == 0 {

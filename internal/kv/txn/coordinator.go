@@ -66,14 +66,14 @@ type Coordinator struct {
 	queues   queues
 	heat     heat
 	clearing clearing
-	fences   chases
+	fences   fencePushes
 	holds    holdRounds
 	cancels  cancels
 
 	// running counts the transactions that have not been answered.
 	running atomic.Int64
-	// spared has a reprieve for each running attempt.
-	spared sync.Map
+	// gracePeriods has one for each running attempt that is judged in place.
+	gracePeriods sync.Map
 	// renewals has the dates of the large transactions that are running, by tryName, and forwarded has those that run elsewhere.
 	renewals, forwarded sync.Map
 

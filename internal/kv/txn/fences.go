@@ -12,10 +12,10 @@ import (
 // An attempt's fences all fall overdue together, in thousands of a node's ranges, and most often because the node is short of CPU.
 // So they share one question to the meta range, and one wide request to this node. A range that it misses asks again.
 
-// chases has the overdue fences of each attempt that has an errand.
-type chases struct {
+// fencePushes has the overdue fences of each attempt that is being pushed.
+type fencePushes struct {
 	mu   sync.Mutex
-	byID map[[2]uint64]*chase
+	byID map[[2]uint64]*fencePush
 	// extended has the later deadline of each attempt that has been given one, as an int64 under its key.
 	extended sync.Map
 }
@@ -34,51 +34,51 @@ func (c *Coordinator) FenceDeadline(l *pb.Lock) int64 {
 }
 
 // extend notes an attempt's later deadline, and forgets those that have passed.
-func (cs *chases) extend(id *pb.LockID, until, now int64) {
-	cs.extended.Store(keyOf(id), until)
-	for key, deadline := range cs.extended.Range {
+func (ps *fencePushes) extend(id *pb.LockID, until, now int64) {
+	ps.extended.Store(keyOf(id), until)
+	for key, deadline := range ps.extended.Range {
 		if deadline.(int64) <= now {
-			cs.extended.CompareAndDelete(key, deadline)
+			ps.extended.CompareAndDelete(key, deadline)
 		}
 	}
 }
 
-type chase struct {
+type fencePush struct {
 	spans []*pb.Span
 	dones []func()
 }
 
-// join adds a fence to its attempt's chase, and reports whether it is the first.
-func (cs *chases) join(l *pb.Lock, done func()) (first bool) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	if cs.byID == nil {
-		cs.byID = map[[2]uint64]*chase{}
+// join adds a fence to its attempt's push, and reports whether it is the first.
+func (ps *fencePushes) join(l *pb.Lock, done func()) (first bool) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.byID == nil {
+		ps.byID = map[[2]uint64]*fencePush{}
 	}
-	ch := cs.byID[keyOf(l.Id)]
-	if first = ch == nil; first {
-		ch = new(chase)
-		cs.byID[keyOf(l.Id)] = ch
+	push := ps.byID[keyOf(l.Id)]
+	if first = push == nil; first {
+		push = new(fencePush)
+		ps.byID[keyOf(l.Id)] = push
 	}
-	ch.spans, ch.dones = append(ch.spans, keys.Hull(l.Spans)), append(ch.dones, done)
+	push.spans, push.dones = append(push.spans, keys.Hull(l.Spans)), append(push.dones, done)
 	return first
 }
 
-// takeSpans returns those of the fences that have joined a chase since it was last called.
-func (cs *chases) takeSpans(id *pb.LockID) (spans []*pb.Span) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	ch := cs.byID[keyOf(id)]
-	spans, ch.spans = ch.spans, nil
+// takeSpans returns those of the fences that have joined a push since it was last called.
+func (ps *fencePushes) takeSpans(id *pb.LockID) (spans []*pb.Span) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	push := ps.byID[keyOf(id)]
+	spans, push.spans = push.spans, nil
 	return spans
 }
 
-func (cs *chases) end(id *pb.LockID) {
-	cs.mu.Lock()
-	ch := cs.byID[keyOf(id)]
-	delete(cs.byID, keyOf(id))
-	cs.mu.Unlock()
-	for _, done := range ch.dones {
+func (ps *fencePushes) end(id *pb.LockID) {
+	ps.mu.Lock()
+	push := ps.byID[keyOf(id)]
+	delete(ps.byID, keyOf(id))
+	ps.mu.Unlock()
+	for _, done := range push.dones {
 		done()
 	}
 }
@@ -87,7 +87,7 @@ func (c *Coordinator) pushFence(l *pb.Lock, done func()) {
 	if !c.fences.join(l, done) {
 		return
 	}
-	c.errand("chasing a fence", func() { c.fences.end(l.Id) }, func(ctx context.Context) error {
+	c.runRecovery("pushing a fence", func() { c.fences.end(l.Id) }, func(ctx context.Context) error {
 		decided, err := c.cfg.DecideFence(ctx, l)
 		if more, ok := errors.AsType[FenceExtended](err); ok {
 			c.fences.extend(l.Id, more.Until, c.cfg.Clock.Now())

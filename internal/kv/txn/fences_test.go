@@ -58,7 +58,7 @@ func TestOverdueFencesShareOneChase(t *testing.T) {
 	}
 	close(allJoined)
 	want(3, 1, "a", "b", "c")
-	push("d") // too late for that chase
+	push("d") // too late for that push
 	want(1, 2, "a", "b", "c", "d")
 }
 

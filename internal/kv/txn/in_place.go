@@ -29,9 +29,9 @@ func (g *group) runInPlace() {
 	if m.sent != nil {
 		d.KeepUntil = max(d.KeepUntil, g.clock.Now()+(g.deadline-g.began).Microseconds())
 	}
-	g.spared.Store(keyOf(d.Id), reprieve{g.began + m.allowed/4, m.sent, d.Prepared})
+	g.gracePeriods.Store(keyOf(d.Id), gracePeriod{g.began + m.allowed/4, m.sent, d.Prepared})
 	answer, err := g.commitInPlace(ctx, m)
-	if g.spared.Delete(keyOf(d.Id)); errors.Is(err, pb.ErrNeedsLock) {
+	if g.gracePeriods.Delete(keyOf(d.Id)); errors.Is(err, pb.ErrNeedsLock) {
 		m.anchorRange = nil
 	}
 	if err != nil {

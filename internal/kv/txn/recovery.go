@@ -9,8 +9,8 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// errandLimit bounds one attempt at a job that a range will ask for again if it fails.
-const errandLimit = 5 * time.Second
+// recoveryLimit bounds one attempt at a job that a range will ask for again if it fails.
+const recoveryLimit = 5 * time.Second
 
 // Push learns an overdue lock's outcome and resolves it, and then calls done. It never blocks.
 // If patient, it leaves an attempt alone whose coordinator has asked for time.
@@ -19,7 +19,7 @@ func (c *Coordinator) Push(l *pb.Lock, patient bool, done func()) {
 		c.pushFence(l, done)
 		return
 	}
-	c.errand("chasing a lock", done, func(ctx context.Context) error {
+	c.runRecovery("pushing a lock", done, func(ctx context.Context) error {
 		outcome, err := c.decide(ctx, l, patient)
 		if err != nil {
 			return err
@@ -30,12 +30,12 @@ func (c *Coordinator) Push(l *pb.Lock, patient bool, done func()) {
 
 // Finish resolves the locks of a decision whose coordinator has not, and then calls done. It never blocks.
 func (c *Coordinator) Finish(d *pb.Decision, done func()) {
-	c.errand("finishing a transaction", done, func(ctx context.Context) error { return c.finish(ctx, d) })
+	c.runRecovery("finishing a transaction", done, func(ctx context.Context) error { return c.finish(ctx, d) })
 }
 
-func (c *Coordinator) errand(what string, done func(), job func(context.Context) error) {
+func (c *Coordinator) runRecovery(what string, done func(), job func(context.Context) error) {
 	c.spawn(func() {
-		ctx, cancel := c.rt.WithTimeout(c.life, errandLimit)
+		ctx, cancel := c.rt.WithTimeout(c.life, recoveryLimit)
 		defer cancel()
 		if err := job(ctx); err != nil {
 			c.cfg.Logger.Debug(what, "error", err)
@@ -46,19 +46,19 @@ func (c *Coordinator) errand(what string, done func(), job func(context.Context)
 
 // CheckDecide refuses a patient request to abort an attempt that is running here, and has asked for time.
 func (c *Coordinator) CheckDecide(d *pb.Decide) error {
-	found, running := c.spared.Load(keyOf(d.Id))
+	found, running := c.gracePeriods.Load(keyOf(d.Id))
 	if !d.Patient || !running {
 		return nil
 	}
-	if r := found.(reprieve); c.rt.Mono() < r.until || r.sent != nil && c.mayCommit(r.sent.Load()) && !c.router.Leaderless(r.copiesTo) {
+	if r := found.(gracePeriod); c.rt.Mono() < r.until || r.sent != nil && c.mayCommit(r.sent.Load()) && !c.router.Leaderless(r.copiesTo) {
 		return pb.Errorf(pb.Code_CONFLICT, "the transaction's coordinator is still at work")
 	}
 	return nil
 }
 
-// reprieve says how long others leave an attempt alone: until a time, and a large one for as long as
+// gracePeriod says how long others leave an attempt alone: until a time, and a large one for as long as
 // its date lets it commit and the ranges that it copies to have leaders.
-type reprieve struct {
+type gracePeriod struct {
 	until    time.Duration
 	sent     *atomic.Int64
 	copiesTo []*pb.Span
@@ -67,7 +67,7 @@ type reprieve struct {
 func keyOf(id *pb.LockID) [2]uint64 { return [2]uint64{id.GetHigh(), id.GetLow()} }
 
 // cleanUp resolves an attempt's locks, after asking for its outcome if that is unknown. Failures are left to the
-// ranges, which chase overdue locks and unfinished decisions.
+// ranges, which push overdue locks and unfinished decisions.
 func (c *Coordinator) cleanUp(d *pb.Decision) {
 	ctx, cancel := c.rt.WithTimeout(c.life, cleanupLimit)
 	defer cancel()
