@@ -19,8 +19,7 @@ const (
 	// The replicas are listed every planEvery, and planPerReplica later for each of them, since that takes the node's loop.
 	planEvery      = time.Second
 	planPerReplica = 250 * time.Microsecond
-	// stepVersions is how many versions one batch of a build posts.
-	stepVersions = 4096
+
 	// A simulated step has a few versions, and takes some time.
 	simulatedStep, simulatedPause = 24, 5 * time.Millisecond
 )
@@ -129,7 +128,7 @@ func (k *keeper) build(piece mvcc.Piece) error {
 			k.work.Resume()
 			over, err = build.Step(simulatedStep, k.work.Step)
 		default:
-			over, err = build.Step(stepVersions, k.work.Step)
+			over, err = build.Step(mvcc.StepVersions, k.work.Step)
 			k.work.Step()
 		}
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/expr"
 )
 
+// StepVersions is how many a step of a build should post.
+const StepVersions = 4096
+
 // Wanted is the segments that a node should have for one expression. Their spans are in order and disjoint, and may abut.
 type Wanted struct {
 	On    string
