@@ -101,6 +101,7 @@ func TestPurgedValuesAreInNoFile(t *testing.T) {
 		}
 	}
 	write("1")
+	s.run("ebb index add by_value --all --on 'string(value)'")
 	for i := range 3 { // which puts the values in tables, and in the index of a range that is about to lose their keys
 		cluster.Terminate(i)
 		if err := cluster.Restart(i); err != nil {

@@ -56,7 +56,7 @@ func startIndexBench(b *testing.B, ranges int) indexBench {
 	}
 	for i := range ranges {
 		first := i * *fixRows / ranges
-		if i > 0 && ranges <= 24 {
+		if i > 0 && ranges <= 24 && *fixRows > million {
 			first = million + (i-1)*(*fixRows-million)/(ranges-1)
 		}
 		options.SplitKeys = append(options.SplitKeys, invoiceKey(first))
@@ -170,7 +170,7 @@ func BenchmarkIndexOfOneRange(b *testing.B) {
 }
 
 // BenchmarkIndex builds an index beside other requests, and finds one customer's invoices in all the ranges and in one.
-// It then measures the nodes' processor time for a put, singly and in batches, with the index and without. Run it with -benchtime 1x.
+// Run it with -benchtime 1x.
 func BenchmarkIndex(b *testing.B) {
 	x, ctx := startIndexBench(b, *indexRanges), b.Context()
 	var others bystanders
@@ -217,13 +217,18 @@ func BenchmarkIndex(b *testing.B) {
 	if *indexRanges <= 24 {
 		x.compareWithGets()
 	}
+}
 
-	for _, name := range []string{"indexed", "plain"} {
+// BenchmarkIndexedPuts measures the nodes' processor time for a put, singly and in batches, without an index and then with one. Run it with -benchtime 1x.
+func BenchmarkIndexedPuts(b *testing.B) {
+	x := startIndexBench(b, *indexRanges)
+	x.costOfPuts(1) // so that no step is the first
+	for _, name := range []string{"plain", "indexed"} {
+		if name == "indexed" {
+			x.build(byCustomer)
+		}
 		for _, size := range []int{1, 100} {
 			b.ReportMetric(x.costOfPuts(size), fmt.Sprintf("%s-put%d-µs", name, size))
-		}
-		if name == "indexed" {
-			x.must(client.IndexesOf(x.c).Drop(ctx, byCustomer.Name))
 		}
 	}
 }
@@ -231,7 +236,7 @@ func BenchmarkIndex(b *testing.B) {
 // costOfPuts returns the microseconds for each. Every put changes the indexed value. It is too short for many compactions, which BenchmarkPostings has.
 func (x indexBench) costOfPuts(size int) float64 {
 	x.awaitRest()
-	const senders, seconds = 256, 3
+	const senders, seconds = 512, 5
 	rate := *indexRate * min(size, 5) / size
 	before, _ := usageOf(x.cluster)
 	began := time.Now()

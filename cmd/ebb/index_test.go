@@ -29,6 +29,8 @@ func TestLookupFollowsDamageAndItsRepair(t *testing.T) {
 	s.run(`ebb lookup by_due open --keys-only --limit 2 2>note; ebb lookup by_due open --keys-only $(sed -n 's/For the next page add://p' note)`).prints(open)
 	s.run(`%s/v1/lookup'?index=by_due&equal=%%5B%%22open%%22%%5D&below=25&limit=1'`, asUser("certs/root.token")).says("invoice/t2/2", `"complete":false`)
 	s.run(`%s/v1/lookup'?index=by_due&at_least=open'`, asUser("certs/root.token")).says("double quotes")
+	s.run(`%s/console/lookup'?index=by_due&equal=open&below=25'`, asUser("certs/root.token")).says("invoice/t2/2", "invoice/t2/1").lacks("invoice/t1/")
+	s.run(`%s/console/lookup`, asUser("certs/root.token")).says("by_due", "ready", "Add an index")
 
 	s.run(`ebb now >before; ebb put invoice/t2/1 '{"status":"void","due":20}' --tag v2; ebb put invoice/t1/1 '{"due":30}' --tag v2`)
 	s.exits(2, "ebb lookup by_due open --keys-only").says("invoice/t2/2", "1 row could not be judged", "invoice/t1/1")
@@ -38,6 +40,10 @@ func TestLookupFollowsDamageAndItsRepair(t *testing.T) {
 	s.run(`ebb rewind --prefix invoice/ --to "$(cat before)" --yes >repaired; ebb lookup by_due open --keys-only`).prints(open)
 	s.run("ebb erase --key invoice/t2/1 --reason asked --yes >erased; ebb lookup by_due open --keys-only").says("invoice/t2/2\ninvoice/t1/1\n", "left out")
 
+	const form = `curl -sk --noproxy '*' -H "Authorization: Bearer $(cat certs/root.token)" https://$EBB_ENDPOINTS/console/indexes`
+	s.run("%s -d name=by_status -d over=invoice/ -d on=value.status; ebb lookup by_status paid --keys-only", form).says("invoice/t1/2")
+	s.run("%s/drop -d name=by_status -d confirm=by_due >refused; ebb index", form).says("by_status")
+	s.run("%s/drop -d name=by_status -d confirm=by_status; ebb index", form).lacks("by_status")
 	s.run("ebb index drop by_due; ebb audit").says("index add", "index drop").lacks("value.due")
 	s.exits(3, "ebb lookup by_due open").says("no index by_due")
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/expr"
 )
 
-// StepVersions is how many a step of a build should post.
-const StepVersions = 4096
+// StepVersions is how many a step of a build should post. Every other batch waits for its own to reach the memtable.
+const StepVersions = 256
 
 // Wanted is the segments that a node should have for one expression. Their spans are in order and disjoint, and may abut.
 type Wanted struct {

@@ -19,7 +19,7 @@ import (
 
 const (
 	// maxStale bounds the postings that wait to be tidied. A segment that fills half of that at once is built again instead.
-	maxStale = 1 << 14
+	maxStale, maxStaleBytes = 1 << 14, 2 << 20
 	// tidyStep is how many are moved in one batch.
 	tidyStep = 256
 )
@@ -32,19 +32,21 @@ type stalePosting struct {
 type staleQueue struct {
 	mu       sync.Mutex
 	postings []stalePosting
+	bytes    int
 	has      map[string]bool // by Pebble key
 }
 
 func (q *staleQueue) add(s *segment, p Posting) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.postings) == maxStale || q.has[string(p.stored)] {
+	if len(q.postings) == maxStale || q.bytes >= maxStaleBytes || q.has[string(p.stored)] {
 		return
 	} else if q.has == nil {
 		q.has = map[string]bool{}
 	}
 	position := bytes.Clone(p.Position)
 	n := len(position) - len(p.Key)
+	q.bytes += len(position)
 	q.postings, q.has[string(p.stored)] = append(q.postings, stalePosting{s, position[:n], position[n:]}), true
 }
 
@@ -52,7 +54,7 @@ func (q *staleQueue) add(s *segment, p Posting) {
 func (p *Postings) Tidy(yield func()) error {
 	p.stale.mu.Lock()
 	stale := p.stale.postings
-	p.stale.postings, p.stale.has = nil, nil
+	p.stale.postings, p.stale.has, p.stale.bytes = nil, nil, 0
 	p.stale.mu.Unlock()
 	moved := map[*segment]int{}
 	for some := range slices.Chunk(stale, tidyStep) {

@@ -80,40 +80,71 @@ func (v *visit) data() error {
 	if err != nil {
 		return err
 	}
-	// until is the moment of a first page of current data. It is no pick, so the other tabs do not get it.
-	at, ok, err := v.times("at", "until")
+	when, ok, err := v.dataTime()
 	if !ok {
 		return err
 	}
-	if err := v.asOf(at[0]); err != nil {
-		return err
-	}
-	after, err := v.view()
-	if err != nil {
-		return err
-	} else if after != nil {
-		at[0], at[1] = after.At(), 0
-	}
 	return v.section("rows", "Reading", func() (any, error) {
-		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: cmp.Or(at[0], at[1], client.AsOfNow), AfterRewind: after, Where: v.expression("where"), Start: start, Limit: pageRows + 1})
-		rows, next, err := paginate(listing.All(), pageRows, func(r client.Row) dataRow {
-			return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, v.keyLink(r.Key, at[0]), v.moment(r.At)}
-		})
-		exact := v.Here().Without("until").With("at", listing.At().String())
-		pages := v.pagerOf("start", "")
-		if pages.First != nil { // with no moment picked, the first page is the present
-			*pages.First = pages.First.Without("until")
+		listing := v.db.Scan(v.ctx, spans, client.ScanOptions{At: when.at(), AfterRewind: when.after, Where: v.expression("where"), Start: start, Limit: pageRows + 1})
+		rows, next, err := paginate(listing.All(), pageRows, func(r client.Row) dataRow { return v.dataRow(r, when) })
+		var nextStart string
+		if next != nil {
+			nextStart = text.Value(next.Key)
 		}
-		if next != nil && at[0] == 0 {
-			pages.Next = new(v.Here().With("until", listing.At().String()).With("start", text.Value(next.Key)))
-		} else if next != nil {
-			pages.Next = new(exact.With("start", text.Value(next.Key)))
-		}
-		return map[string]any{
-			"Scope": view.Spans(spans, len(spans)), "At": v.moment(listing.At()), "Past": at[0] != 0 && after == nil, "Continued": at[0] == 0 && at[1] != 0,
-			"Rows": rows, "Pager": pages, "Exact": exact, "Unjudged": unjudgedNotice(listing.Unjudged(), "row"),
-		}, err
+		return v.rowsCard(view.Spans(spans, len(spans)), rows, nextStart, when, listing), err
 	})
+}
+
+// dataTime is what a page of rows is read as of.
+type dataTime struct {
+	// until is the moment of a first page of current data. It is no pick, so the other tabs do not get it.
+	picked, until client.Timestamp
+	after         *client.View
+}
+
+func (t dataTime) at() client.Timestamp { return cmp.Or(t.picked, t.until, client.AsOfNow) }
+
+// dataTime returns false if the page cannot go on.
+func (v *visit) dataTime() (t dataTime, ok bool, err error) {
+	at, ok, err := v.times("at", "until")
+	if !ok {
+		return t, false, err
+	}
+	if err = v.asOf(at[0]); err == nil {
+		t.after, err = v.view()
+	}
+	if t.picked, t.until = at[0], at[1]; t.after != nil {
+		t.picked, t.until = t.after.At(), 0
+	}
+	return t, err == nil, err
+}
+
+func (v *visit) dataRow(r client.Row, t dataTime) dataRow {
+	return dataRow{text.Short(r.Key, previewBytes), text.Short(r.Value, room(r.Value)), r.Tag, v.keyLink(r.Key, t.picked), v.moment(r.At)}
+}
+
+// rowsRead is a listing that has been read.
+type rowsRead interface {
+	At() client.Timestamp
+	Unjudged() client.Unjudged
+}
+
+// rowsCard returns what the template "rows" shows. next is where the next page starts, if there is one.
+func (v *visit) rowsCard(scope string, rows []dataRow, next string, t dataTime, listing rowsRead) map[string]any {
+	exact := v.Here().Without("until").With("at", listing.At().String())
+	pages := v.pagerOf("start", "")
+	if pages.First != nil { // with no moment picked, the first page is the present
+		*pages.First = pages.First.Without("until")
+	}
+	if next != "" && t.picked == 0 {
+		pages.Next = new(v.Here().With("until", listing.At().String()).With("start", next))
+	} else if next != "" {
+		pages.Next = new(exact.With("start", next))
+	}
+	return map[string]any{
+		"Scope": scope, "At": v.moment(listing.At()), "Past": t.picked != 0 && t.after == nil, "Continued": t.picked == 0 && t.until != 0,
+		"Rows": rows, "Pager": pages, "Exact": exact, "Unjudged": unjudgedNotice(listing.Unjudged(), "row"),
+	}
 }
 
 type versionRow struct {
