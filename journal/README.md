@@ -10,6 +10,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 
 - [fixes-on-the-nodes](fixes-on-the-nodes.md): A fix is planned where the data is. Its first commit, in separate transactions, and what that one's guards missed.
 - [checks](checks.md): Judging changes where they are stored, a fingerprint in place of a feed, and a record that holds only counts.
+- [secondary-indexes](secondary-indexes.md): Postings that know nothing of rewinds, stale ones, being exactly a scan, and values in the manifest.
 - [reverting-fields](reverting-fields.md): What can be told of a writer's meaning from whole documents, editing JSON in place, and keeping money exact.
 - [drafting-a-fix](drafting-a-fix.md): Giving an application's own correction a preview, a record and an undo, and advice that names what it would lose.
 - [finding-old-damage](finding-old-damage.md): Searching the backups in place of bisecting restores, and advice that goes by what the damage did.

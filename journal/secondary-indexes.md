@@ -1,0 +1,72 @@
+# Secondary indexes
+
+**The problem.** A small billing service needed more lines for its own index entries than for its work. Those entries also broke the main job: a plain rewind of the invoices alone left 9,292 of them wrong.
+A lookup had to equal a scan at any time in the window, after any repair, and without a line in the commit path.
+
+## Global entries, or local postings
+
+A model tried both. Entries that a transaction writes as keys go wrong under a plain rewind of some rows, and under any rewind across an online build, whose entries are in other transactions.
+So each node posts the versions that it stores, and a lookup reads each posting's row to see whether it still matches. A marker only ever brings back a stored value, so postings need not know of it.
+The model also refuted posting only the latest versions, and removing a posting on a write. The price is that a lookup asks every range in its spans.
+
+The model's one exception is a sum that a filtered rewind makes of adds. It proposed indexing only objects. Instead, a bare number in an index that can tell numbers apart leaves a flag, and a page that meets both the flag and a marker scans.
+
+## Where postings lie
+
+| Order | Verdict |
+|---|---|
+| Value, then key, for the whole node | Not built. A range of values would step over every other range's postings, so a lookup would slow with the node's data. |
+| Under the range's id | Not built. A split would have to move them, or leave both halves without. It also needs the replica's help. |
+| **In segments, which the engine keeps by span** | Built. After a split one segment serves both halves until each has its own. The core gained no logic. |
+
+Postings are added where a batch commits, under the lock that dead spans already take. That one place sees writes, settling, staged fixes, small snapshots and restores. Only ingested tables pass by, so those drop the segment.
+Building a new segment beside the old is the one cure for a split, a snapshot, a purge and garbage. A sweep for garbage would have raced with writes that post the same value again.
+
+## Stale postings
+
+Every invoice is open for a while, so nearly all postings under "open" are stale, and collection keeps them for the whole window. I first planned only to rebuild a segment once lookups had wasted as much as that costs.
+At 100 lookups and 100 payments a second in a range of a million, that works out at a rebuild every 7 s. So a posting that a lookup finds stale is moved to a past part, with the time from which it is stale, and a lookup of the present skips that part.
+A write cannot do that, since it does not read what it replaces.
+
+## Being exactly a scan
+
+- I began with "a row that lacks a column is unjudged". But a scan for `status == "open"` lists a row without `due`. So each column has its own error cell, which sorts first, and a lookup with a limit still meets those rows.
+- A filter cannot judge `"7" == 7`. To count such rows without a scan, a string that spells a number has a second posting. Money in strings so costs two.
+- A page that ran out of work first ended at its last posting. That could be another tenant's value, an erased one, or one from a past that the caller may not read. A page now ends only at a row that it has read, and otherwise scans, which makes progress by key.
+- A tenant's few keys among a range's many are quicker to scan than to find. A page tries each way in turn, with eight times the work in each round.
+
+## The purge
+
+The test of scrubbing found the erased value in Pebble's manifest, which lists every table's first and last key. Names of keys were known to stay there, but a posting's key holds values.
+Pebble has no call that starts a new manifest. So its limit is now 4 MiB, and a scrub pads the manifest past that and makes edits until Pebble starts another. A node that has never had an index skips this.
+
+## Figures
+
+[The manual](../docs/performance.md#secondary-indexes) has the table. The rest is here.
+
+| In the engine alone, three runs | µs of processor time, with compactions |
+|---|---|
+| A write without an index; with one | 7.5–7.8; 12.8–17.9 |
+| Building, for each version | 3.2–3.6 |
+| A get of a random key; a lookup of 20 such rows | 10.0–10.7; 190–222 |
+
+So a lookup is within a tenth of its limit, which is its rows' gets. Only an index that holds the rows could beat that.
+
+A posting costs about 2 µs to parse the row, 2 µs in the memtable, and the rest in flushes and compactions. That is small beside a lone put, and doubles a put in a batch, whose limit is the engine's own cost.
+What stands in the way is one random insertion for each write. Posting late, in sorted runs, with the index of changes covering the tail, should approach the build's 3 µs. I did not build it.
+
+My first measure of lone puts ran those without the index just after dropping it, and they came out dearer: 395 to 490 µs against 292 to 396. I take that for the compactions which reclaimed the index, and the benchmark now measures them first.
+
+| Traffic that it handles badly | Result |
+|---|---|
+| One value in all of a million rows, limit 20 | 0.48–0.58 ms |
+| The same value, among 20 adjacent keys | 0.72–0.87 ms |
+| All but 20 of those postings stale at once | 5.0–6.1 s for the first lookup, which gives up and scans. After 12–14 s the segment has been built again, and it takes 0.55–0.63 ms. |
+| 80,000 ranges on six nodes, one run on a crowded machine | Built in 9 s. A lookup in all of them takes 0.4 s, and a scan 2.1 s. |
+
+Only the replica that is asked tidies. So a new leader may begin with the slow first lookup.
+
+## Wrong guesses
+
+- I started the building task on every node. One more task changed every seed's schedule, and tipped a test of a distant node. A node now starts it with its first index.
+- A build's batches had 4,096 postings. Pebble makes batches visible in order, so each could hold up the node's own for several milliseconds. They now have 256.
