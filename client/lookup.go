@@ -9,6 +9,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -139,8 +140,11 @@ func (o LookupOptions) message(index *pb.SecondaryIndex) (_ *pb.IndexLookup, err
 		return nil, errorf(ErrInvalid, "a lookup takes one lower bound and one upper bound at most")
 	}
 	encode := func(v any) string {
-		if d, isDecimal := v.(Decimal); isDecimal {
+		// The encoder would turn either mistake into another value, and find that one's rows.
+		if d, isDecimal := v.(Decimal); isDecimal && d != "" {
 			v = json.Number(d)
+		} else if s, isText := v.(string); isDecimal || isText && !utf8.ValidString(s) {
+			err = errorf(ErrInvalid, "%.80q cannot be looked up, since it is an empty Decimal or is not UTF-8", v)
 		}
 		text, failed := json.Marshal(v)
 		if _, isBytes := v.([]byte); failed != nil || isBytes {

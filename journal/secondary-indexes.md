@@ -50,7 +50,7 @@ Pebble has no call that starts a new manifest. So its limit is now 4 MiB, and a 
 | Building, for each version | 3.2–3.6 |
 | A get of a random key; a lookup of 20 such rows | 10.0–10.7; 190–222 |
 
-So a lookup is within a tenth of its limit, which is its rows' gets. Only an index that holds the rows could beat that.
+So a lookup costs what gets of its rows do. Only an index that holds the rows could beat that.
 
 A posting costs about 2 µs to parse the row, 2 µs in the memtable, and the rest in flushes and compactions. That is small beside a lone put, and doubles a put in a batch, whose limit is the engine's own cost.
 What stands in the way is one random insertion for each write. Posting late, in sorted runs, with the index of changes covering the tail, should approach the build's 3 µs. I did not build it.
