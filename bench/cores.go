@@ -119,6 +119,18 @@ func machineTime() (total procfs.CPUStat) {
 	return total
 }
 
+// kernelSeconds returns the CPU time of the kernel's own threads, to which a process can leave work such as the end of a direct write.
+func kernelSeconds() (total float64) {
+	const threadStarter = 2
+	all, _ := procfs.AllProcs()
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && stat.PPID == threadStarter {
+			total += stat.CPUTime()
+		}
+	}
+	return total
+}
+
 // reportSteal says how long a virtual machine's host kept it waiting, which can double every latency.
 func (t *trial) reportSteal(before procfs.CPUStat) {
 	used := func(s procfs.CPUStat) float64 { return s.User + s.Nice + s.System + s.IRQ + s.SoftIRQ }

@@ -24,9 +24,10 @@ import (
 type options struct {
 	ebb, baseline, etcd, oldEtcd string
 	systems, older               string
-	cores, profiles              string
+	cores, profiles, nodeMemory  string
 	etcdLeader                   bool
 	runs, ranges, callers, heap  int
+	turns                        int
 	scale, from, rate            float64
 	step, hold, soak, apart      time.Duration
 
@@ -43,7 +44,7 @@ func main() {
 	}
 	var o options
 	flag.StringVar(&o.ebb, "ebb", "", "the ebb `binary` (default: built from this checkout)")
-	flag.StringVar(&o.baseline, "baseline", "", "another ebb `binary` that speaks this checkout's protocol, for a column of its own")
+	flag.StringVar(&o.baseline, "baseline", "", "other ebb `binaries` that speak this checkout's protocol, with commas, for a column each")
 	flag.StringVar(&o.older, "older", "", "`checkouts` of any older commits, with commas, for a column each in lone-reads, lone-mix, held and shared")
 	flag.StringVar(&o.etcd, "etcd", "", "the etcd `binary` (default: built at the version in go.mod)")
 	flag.StringVar(&o.oldEtcd, "old-etcd", "", "an older etcd `binary`, for the scan only (default: etcd in PATH, if it is 3.4)")
@@ -51,6 +52,8 @@ func main() {
 	flag.StringVar(&o.systems, "systems", "ebb,baseline,older,etcd,old-etcd,floor", "which to run")
 	flag.StringVar(&o.cores, "cores", "", "six cores for the nodes, such as 0-5 (default: the first six); the generator gets the rest")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each system")
+	flag.IntVar(&o.turns, "turns", 0, "keep every system's cluster up, and have each take so many turns of -step under a steady point; for small gains")
+	flag.StringVar(&o.nodeMemory, "memory", "", "each node's `memory` in a point's cluster, such as 512MiB")
 	flag.Float64Var(&o.scale, "scale", 1, "multiplies the amount of data; below 1 only to try things out")
 	flag.Float64Var(&o.from, "from", 5000, "the first `rate` of each ladder; one near the peak saves time")
 	flag.DurationVar(&o.step, "step", 3*time.Second, "how long each rate is measured")
@@ -90,6 +93,9 @@ func (o *options) run(ctx context.Context, names []string) (err error) {
 	if o.runs < 1 || !(o.scale >= 0.01 && o.scale <= 100) || o.step <= 0 || o.hold <= 0 || !(o.from >= 1) || o.ranges < 1 || o.callers < 1 || !(o.rate >= 1) {
 		return errors.New("-runs, -step, -hold, -from, -ranges, -callers and -rate must be positive, and -scale from 0.01 to 100")
 	}
+	if o.turns > 0 && (len(chosen) > 0 || slices.ContainsFunc(o.points, func(p point) bool { return p.load != "steady" })) {
+		return errors.New("-turns is only for steady points")
+	}
 	if o.allCores, err = ownCores(); err != nil {
 		return err
 	}
@@ -107,6 +113,12 @@ func (o *options) run(ctx context.Context, names []string) (err error) {
 	var results, bySize table
 	defer func() { fmt.Print(results.markdown(), "\n", bySize.markdown(), "\n", o.conditions(), "\n") }() // what there is, even after a failure
 	for run := 1; run <= o.runs && ctx.Err() == nil; run++ {
+		if o.turns > 0 {
+			for _, p := range o.points {
+				err = errors.Join(err, o.alternate(ctx, systems, p, &results))
+			}
+			continue
+		}
 		for _, s := range systems {
 			log.Printf("run %d of %d: %s", run, o.runs, s.name)
 			if failed := (&trial{options: o, system: s, results: &results, bySize: &bySize}).run(ctx, chosen); failed != nil {
@@ -138,7 +150,9 @@ func (o *options) findSystems(ctx context.Context) (systems []*system, err error
 			s.name, s.isEbb = "Ebb", true
 			s.binary, err = o.build(ctx, o.ebb, "..", "./cmd/ebb")
 		case "baseline":
-			s.binary, s.isEbb = o.baseline, true
+			for binary := range strings.FieldsFuncSeq(o.baseline, func(r rune) bool { return r == ',' }) {
+				systems = append(systems, &system{name: filepath.Base(binary), binary: binary, isEbb: true, lastPeak: map[string]float64{}})
+			}
 		case "older":
 			for checkout := range strings.FieldsFuncSeq(o.older, func(r rune) bool { return r == ',' }) {
 				older, err := o.buildOlder(ctx, checkout)

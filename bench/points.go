@@ -45,6 +45,7 @@ var pointMixes = map[string]pointMix{
 	"plain":              {Mix: traffic.Plain},
 	"etcd-plain":         {Mix: traffic.Plain, byEtcd: true},
 	"billing":            {Mix: traffic.Billing},
+	"tls-billing":        {Mix: traffic.Billing, secure: true},
 	"http-billing":       {Mix: traffic.Billing, byHTTP: true},
 	"https-billing":      {Mix: traffic.Billing, byHTTP: true, secure: true},
 	"batch-billing":      {Mix: traffic.Billing, byHTTP: true, batches: true},

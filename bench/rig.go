@@ -103,6 +103,12 @@ func (r *rig) stop() (err error) {
 }
 
 func (r *rig) measure(ctx context.Context, p point) error {
+	r.prepare(p)
+	return pointLoads[p.load](r, ctx, p.String(), pointMixes[p.mix].Mix)
+}
+
+// prepare has the target connect and count as a point needs.
+func (r *rig) prepare(p point) {
 	mix := pointMixes[p.mix]
 	if r.Connect = r.own; mix.byEtcd {
 		r.Connect = r.byEtcd
@@ -113,7 +119,6 @@ func (r *rig) measure(ctx context.Context, p point) error {
 		r.WarmRate = r.options.rate
 	}
 	r.Count = r.meter(p)
-	return pointLoads[p.load](r, ctx, p.String(), mix.Mix)
 }
 
 // divideCores gives each node its cores, and leaves this process the rest. On a small machine nodes share cores.
@@ -161,6 +166,14 @@ func (r *rig) startNodes(ctx context.Context, t *trial, splits [][]byte) error {
 	if r.kind.logins {
 		if err := r.requireLogins(&options); err != nil {
 			return err
+		}
+	}
+	if others := options.NodeArgs; t.nodeMemory != "" {
+		options.NodeArgs = func(node int) (args []string) {
+			if others != nil {
+				args = others(node)
+			}
+			return append(args, "--memory", t.nodeMemory)
 		}
 	}
 	c, err := devcluster.Start(ctx, options)

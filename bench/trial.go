@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ type trial struct {
 	system  *system
 	results *table
 	bySize  *table // for the sizes scenario, whose columns are not systems
+	// seed, unless it is 0, gives several trials the same data.
+	seed uint64
 	// proxied puts Ebb's nodes behind proxies, which can cut them off.
 	proxied bool
 	// volumes, if any, hold the data of those nodes.
@@ -104,12 +107,12 @@ func (t *trial) report(measure string, figure float64) {
 
 func (t *trial) scaled(n int) int { return int(float64(n) * t.scale) }
 
-func (t *trial) dataDir() string { return filepath.Join(t.dir, "data") }
+func (t *trial) dataDir() string { return filepath.Join(t.dir, "data of "+t.system.name) }
 
 func (t *trial) splits() []dataset.Key { return t.data.Splits(ranges, 0) }
 
 func (t *trial) newData(corrupt int) (err error) {
-	shape := dataset.Shape{Prefix: "drill/", Seed: rand.Uint64(), Invoices: t.scaled(1_000_000), Corrupt: t.scaled(corrupt), Spans: 1, ValueSize: 256, Workers: 1}
+	shape := dataset.Shape{Prefix: "drill/", Seed: cmp.Or(t.seed, rand.Uint64()), Invoices: t.scaled(1_000_000), Corrupt: t.scaled(corrupt), Spans: 1, ValueSize: 256, Workers: 1}
 	t.data, err = dataset.New(shape, 0)
 	return err
 }

@@ -17,20 +17,20 @@ const floodClients = 32
 
 // Flooded measures a steady load, and then the same while some callers, who connect as another user, send all that they can.
 func (t *Target) Flooded(ctx context.Context, what string, mix traffic.Mix, rate float64, callers int, connect func(clients int) (traffic.Server, func(), error)) error {
-	s, closeAll, err := t.connect(ctx, Independent, mix)
+	s, closeAll, err := t.Warm(ctx, Independent, mix)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
 	other := *t
 	other.Connect = connect
-	flooder, closeFlooder, err := other.connect(ctx, floodClients, mix)
+	flooder, closeFlooder, err := other.Warm(ctx, floodClients, mix)
 	if err != nil {
 		return err
 	}
 	defer closeFlooder()
 	steady := func(when string) error {
-		step, stats, err := t.Offer(ctx, s, poisson(mix, rate), 2*t.Step)
+		step, stats, err := t.Offer(ctx, s, Poisson(mix, rate), 2*t.Step)
 		if err != nil || step.Failed > 0 {
 			return errors.Join(err, fmt.Errorf("%d requests failed", step.Failed))
 		}
@@ -57,7 +57,7 @@ const nearPeak = 0.7
 
 // Accompanied measures a main service near its peak: alone, beside another user's health checks, and beside that user's steady load.
 func (t *Target) Accompanied(ctx context.Context, what string, mix traffic.Mix, rate float64, callers int, connect func(clients int) (traffic.Server, func(), error)) error {
-	s, closeAll, err := t.connect(ctx, floodClients, mix)
+	s, closeAll, err := t.Warm(ctx, floodClients, mix)
 	if err != nil {
 		return err
 	}
@@ -78,10 +78,10 @@ func (t *Target) Accompanied(ctx context.Context, what string, mix traffic.Mix, 
 	}{{"alone", 0}, {"beside checks", 15}, {"beside a steady user", rate}, {"alone again", 0}} {
 		stop := func() {}
 		if other.rate > 0 {
-			run := traffic.Start(ctx, light, t.Data, poisson(mix, other.rate), "light")
+			run := traffic.Start(ctx, light, t.Data, Poisson(mix, other.rate), "light")
 			stop = func() { run.Stop() }
 		}
-		step, _, err := t.Offer(ctx, s, poisson(mix, nearPeak*peak.Served), 5*t.Step)
+		step, _, err := t.Offer(ctx, s, Poisson(mix, nearPeak*peak.Served), 5*t.Step)
 		if stop(); err != nil {
 			return err
 		}

@@ -21,7 +21,7 @@ const (
 
 // Overload finds the rate of a closed loop, offers three times that, and then times the return to normal under half of it.
 func (t *Target) Overload(ctx context.Context, what string, mix traffic.Mix, callers int) error {
-	s, closeAll, err := t.connect(ctx, Independent, mix)
+	s, closeAll, err := t.Warm(ctx, Independent, mix)
 	if err != nil {
 		return err
 	}
@@ -30,13 +30,13 @@ func (t *Target) Overload(ctx context.Context, what string, mix traffic.Mix, cal
 	if err != nil {
 		return err
 	}
-	flood := traffic.Start(ctx, s, t.Data, poisson(mix, overloadFactor*peak.Served), "flood")
+	flood := traffic.Start(ctx, s, t.Data, Poisson(mix, overloadFactor*peak.Served), "flood")
 	cpu, err := t.measure(ctx, overloadFor)
 	log.Printf("    the servers used %.1f cores in the flood", cpu/overloadFor.Seconds())
 	// What the flood has left in flight is still being served, or failing, when the usual traffic starts.
 	flooded := make(chan float64)
 	go func() { flooded <- float64(flood.Stop().Phase("flood").Ended) / overloadFor.Seconds() }()
-	usual := traffic.Start(ctx, s, t.Data, poisson(mix, peak.Served/2), "0")
+	usual := traffic.Start(ctx, s, t.Data, Poisson(mix, peak.Served/2), "0")
 	for second := range recoverySeconds {
 		usual.SetPhase(strconv.Itoa(second))
 		err = errors.Join(err, traffic.Sleep(ctx, time.Second))

@@ -159,18 +159,19 @@ func (t *Target) Offer(ctx context.Context, s traffic.Server, load traffic.Load,
 	return step, stats, err
 }
 
-func poisson(mix traffic.Mix, rate float64) traffic.Load {
+// Poisson is the load of independent callers.
+func Poisson(mix traffic.Mix, rate float64) traffic.Load {
 	return traffic.Load{Mix: mix, Rate: rate, Timeout: requestTimeout, Poisson: true}
 }
 
-// connect opens clients, and uses them until all have their connections and routes.
-func (t *Target) connect(ctx context.Context, clients int, mix traffic.Mix) (traffic.Server, func(), error) {
+// Warm opens clients, and uses them until all have their connections and routes.
+func (t *Target) Warm(ctx context.Context, clients int, mix traffic.Mix) (traffic.Server, func(), error) {
 	s, closeAll, err := t.Connect(clients)
 	if err != nil {
 		return nil, nil, err
 	}
 	// Writes alone at this rate could swamp the cluster.
-	run := traffic.Start(ctx, s, t.Data, poisson(mix, cmp.Or(t.WarmRate, everyday)*(1-0.8*(mix.Creates+mix.Transfers))), "warmup")
+	run := traffic.Start(ctx, s, t.Data, Poisson(mix, cmp.Or(t.WarmRate, everyday)*(1-0.8*(mix.Creates+mix.Transfers))), "warmup")
 	err = traffic.Sleep(ctx, min(3*time.Second, 3*t.Step/2))
 	run.Stop()
 	if err = errors.Join(err, Quiet(ctx, t.Pids)); err != nil {
@@ -185,6 +186,11 @@ func (t *Target) reportStep(what string, step traffic.Step, stats *latency.Stats
 	for _, name := range slices.Sorted(maps.Keys(t.counted)) {
 		t.Report(what+": "+name+" an operation", t.counted[name]/float64(stats.Ended))
 	}
+	t.ReportLatency(what, stats)
+}
+
+// ReportLatency reports each kind of request apart.
+func (t *Target) ReportLatency(what string, stats *latency.Stats) {
 	for _, kind := range []struct {
 		name string
 		took latency.Histogram
@@ -198,12 +204,12 @@ func (t *Target) reportStep(what string, step traffic.Step, stats *latency.Stats
 
 // Cost measures a mix at one rate.
 func (t *Target) Cost(ctx context.Context, what string, mix traffic.Mix, rate float64) error {
-	s, closeAll, err := t.connect(ctx, Independent, mix)
+	s, closeAll, err := t.Warm(ctx, Independent, mix)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
-	step, stats, err := t.Offer(ctx, s, poisson(mix, rate), 2*t.Step)
+	step, stats, err := t.Offer(ctx, s, Poisson(mix, rate), 2*t.Step)
 	if err != nil {
 		return err
 	}
@@ -216,13 +222,13 @@ func (t *Target) Cost(ctx context.Context, what string, mix traffic.Mix, rate fl
 
 // Held finds the peak of a mix in short steps, and then comes down from it until a rate lasts.
 func (t *Target) Held(ctx context.Context, what string, mix traffic.Mix) error {
-	s, closeAll, err := t.connect(ctx, Independent, mix)
+	s, closeAll, err := t.Warm(ctx, Independent, mix)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
 	_, peak, err := traffic.Climb(t.From, func(rate float64) (traffic.Step, error) {
-		step, _, err := t.Offer(ctx, s, poisson(mix, rate), t.Step)
+		step, _, err := t.Offer(ctx, s, Poisson(mix, rate), t.Step)
 		return step, err
 	})
 	if err != nil {
@@ -230,7 +236,7 @@ func (t *Target) Held(ctx context.Context, what string, mix traffic.Mix) error {
 	}
 	t.Report(what+": best short step, ops/s", peak.Served)
 	for rate := peak.Offered * holdBackOff; rate > peak.Offered/8; rate *= holdBackOff {
-		step, stats, err := t.Offer(ctx, s, poisson(mix, rate), t.Hold)
+		step, stats, err := t.Offer(ctx, s, Poisson(mix, rate), t.Hold)
 		if err != nil {
 			return err
 		}
@@ -249,7 +255,7 @@ func (t *Target) shared(ctx context.Context) error {
 
 // Closed measures a mix from callers that each send a request as soon as their last is answered.
 func (t *Target) Closed(ctx context.Context, what string, mix traffic.Mix, clients, callers int) error {
-	s, closeAll, err := t.connect(ctx, clients, mix)
+	s, closeAll, err := t.Warm(ctx, clients, mix)
 	if err != nil {
 		return err
 	}

@@ -18,12 +18,12 @@ const window = 500 * time.Millisecond
 
 // Timeline offers one rate for Hold, and logs each window's latency. Beside it goes what describe, which is called as each ends, says that the servers did.
 func (t *Target) Timeline(ctx context.Context, what string, mix traffic.Mix, rate float64, describe func() string) error {
-	s, closeAll, err := t.connect(ctx, Independent, mix)
+	s, closeAll, err := t.Warm(ctx, Independent, mix)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
-	run := traffic.Start(ctx, s, t.Data, poisson(mix, rate), "warmup")
+	run := traffic.Start(ctx, s, t.Data, Poisson(mix, rate), "warmup")
 	err = traffic.Sleep(ctx, t.Step/4)
 	describe()
 	before, beforeErr := CPUSeconds(t.Pids)
