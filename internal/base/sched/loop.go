@@ -18,8 +18,8 @@ type Loop interface {
 	Run(ctx context.Context, turn Turn)
 	// Wake asks for a turn that begins after the call. It never blocks.
 	Wake()
-	// WakeHere is Wake for a task that holds no lock and is about to wait. It may run that turn itself.
-	WakeHere()
+	// WakeOn reports whether a turn will now follow each raising of one of the kernel's event counters, until that is closed.
+	WakeOn(event int) bool
 	// Share has a task run soon, perhaps beside the turn. The task must not block.
 	Share(task func())
 	// Each, called in a turn or before Run, runs part(0) to part(n-1) and returns once all have ended. They begin in that order,
@@ -52,8 +52,8 @@ func (l taskLoop) Run(ctx context.Context, turn Turn) {
 	}
 }
 
-func (l taskLoop) Wake()     { l.wanted.Notify() }
-func (l taskLoop) WakeHere() { l.wanted.Notify() }
+func (l taskLoop) Wake()         { l.wanted.Notify() }
+func (taskLoop) WakeOn(int) bool { return false }
 
 func (l taskLoop) Each(n int, part func(int)) { Parallel(l.rt, n, n, part) }
 

@@ -2,24 +2,23 @@ package store
 
 import (
 	"slices"
-	"sync/atomic"
+	"time"
 
-	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
-// A loop appends to the log during a turn, and seals it at the end. One task syncs what has been sealed, and wakes the loop,
-// which then runs whatever waited for that sync: acknowledgements, votes and promises.
+// A turn appends to the log, seals it at the end, and starts a sync of all that is sealed unless one is under way. A later turn finds
+// that it has ended, and runs whatever waited for it: acknowledgements, votes and promises. No turn waits for the disk.
 
-// logSync is the node's side of that.
+// logSync belongs to the loop.
 type logSync struct {
-	// sealed wakes the task that syncs.
-	sealed sched.Signal
-	// synced is the log's highest durable sequence number.
-	synced atomic.Uint64
-	// lastSeal is the latest sequence number. It belongs to the loop.
-	lastSeal uint64
-	syncs    atomic.Uint64
-	// usual follows how long a sync takes. Only that task uses it.
+	// thread makes the usual sync, and wakes no task. One that changes files, is large or has failed is left to a task, as all are without a thread.
+	thread   *blocking.Thread
+	underWay bool
+	// lastSeal is the latest sequence number, and from the log's synced bytes as the sync began.
+	lastSeal, syncs uint64
+	from            int64
+	// usual follows how long a sync takes.
 	usual quartile
 }
 
@@ -52,43 +51,54 @@ func (d *syncWaiters) seal(sequence uint64) (some bool) {
 	return some
 }
 
-// seal hands the turn's appends to the task that syncs.
+// seal ends the turn's appends.
 func (l *loop) seal() {
 	sequence := l.log.Seal()
 	awaited := l.syncWaiters.seal(sequence)
 	for _, s := range l.stripes {
 		awaited = s.syncWaiters.seal(sequence) || awaited
 	}
-	if sequence != l.logSync.lastSeal {
-		l.logSync.sealed.Notify()
-	} else if awaited && sequence <= l.logSync.synced.Load() {
+	if l.logSync.lastSeal = sequence; awaited && sequence <= l.synced {
 		l.runner.Wake()
 	}
-	l.logSync.lastSeal = sequence
+	l.beginSync()
 }
 
-// syncLog makes each fsync cover all that was sealed during the one before.
-func (s *Store) syncLog() {
-	for s.logSync.sealed.Wait(s.ctx, sched.Forever) {
-		began, before := s.rt.Mono(), s.log.Synced()
-		sequence, err := s.log.Sync()
-		if err != nil {
-			s.fail(err)
-			return
+func (l *loop) beginSync() {
+	if y := &l.logSync; !y.underWay && y.lastSeal > l.synced {
+		y.underWay, y.from = true, l.log.Synced()
+		if write := l.log.BeginSync(); write == nil || !y.thread.Start(write) {
+			l.tasks.Go(l.syncInTask)
 		}
-		s.running.counters.Synced.Store(uint64(s.log.Synced()))
-		s.logSync.synced.Store(sequence)
-		s.logSync.syncs.Add(1)
-		took := s.rt.Mono() - began
-		s.noteSync(took)
-		s.health.judge.Synced(took, s.log.Synced()-before)
-		s.loop.runner.WakeHere()
 	}
+}
+
+func (l *loop) syncInTask() {
+	began := l.rt.Mono()
+	sequence, err := l.log.Sync()
+	took := l.rt.Mono() - began
+	if l.fail(err); err == nil {
+		l.soon(func() { l.endSync(sequence, took) })
+	}
+}
+
+func (l *loop) endSync(sequence uint64, took time.Duration) {
+	l.node.noteSync(took, l.log.Synced()-l.logSync.from)
+	l.synced, l.logSync.underWay = sequence, false
+	l.logSync.syncs++
 }
 
 // releaseSynced runs the loop's own waiters. The stripes run theirs by the same number.
 func (l *loop) releaseSynced() {
-	l.synced = l.logSync.synced.Load()
+	if write, took := l.logSync.thread.Ended(); write != nil && !write.Ready() {
+		l.tasks.Go(l.syncInTask)
+	} else if write != nil {
+		sequence, err := l.log.EndSync()
+		if l.fail(err); err == nil {
+			l.endSync(sequence, took)
+		}
+	}
+	l.beginSync()
 	l.syncWaiters.release(l.synced)
 }
 

@@ -56,6 +56,7 @@ type loop struct {
 	pressure    pressure
 	admission   admission
 	batching    proposalBatching
+	logSync     logSync
 	syncWaiters syncWaiters
 	pings       pings
 	timers      timers
@@ -68,6 +69,7 @@ type loop struct {
 type nodeWork interface {
 	// beginTurn sets the turn's time, and passes the packets' messages to the stripes.
 	beginTurn([]arrival)
+	noteSync(took time.Duration, bytes int64)
 	everySecond()
 	// checkReplica is called for each replica about once a second.
 	checkReplica(*replica.Replica)

@@ -50,7 +50,7 @@ func (s *Store) State(context.Context) (*pb.StoreState, error) {
 		state.ShortOfRoom = s.space.room.short()
 		state.DiskFree, state.DiskBytes = s.space.room.free, state.DiskBytes+uint64(s.log.Bytes()+s.log.AsideBytes())
 		state.CollectedBytes = s.shared.Collected
-		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.logSync.syncs.Load(), s.receiver.installed
+		state.PacketsSent, state.LogSyncs, state.Snapshots = s.neighbours.sent, s.loop.logSync.syncs, s.receiver.installed
 		state.Refused, state.Busy = s.loop.pressure.refused.Load(), s.loop.pressure.busyTurns
 		for _, env := range s.loop.envs {
 			state.Reads, state.Writes, state.Refused = state.Reads+env.Reads, state.Writes+env.Writes, state.Refused+env.Refused

@@ -14,12 +14,11 @@ import (
 // resources is what every part of a store uses. It refers to none of those parts, and has no replica's state.
 // Any task may use it, except that only the loop appends to the log and starts the lanes' workers.
 type resources struct {
-	cfg     Config
-	rt      sched.Runtime
-	sizes   sizes
-	engine  *mvcc.Engine
-	log     *raftlog.Log
-	logSync logSync
+	cfg    Config
+	rt     sched.Runtime
+	sizes  sizes
+	engine *mvcc.Engine
+	log    *raftlog.Log
 	// ctx ends when the store closes or fails.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -42,7 +41,6 @@ func newResources(cfg Config) *resources {
 	rt := cfg.Runtime
 	res := &resources{cfg: cfg, rt: rt, sizes: sizesFor(cfg), tasks: sched.NewGroup(rt), timings: newTimings()}
 	res.ctx, res.cancel = rt.WithCancel(context.Background())
-	res.logSync.sealed = rt.NewSignal()
 	res.budget = budget.New(res.ctx, res.sizes.budget)
 	return res
 }

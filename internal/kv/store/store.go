@@ -37,6 +37,7 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 	"github.com/ebbkv/ebb/internal/replication/lease"
+	"github.com/ebbkv/ebb/internal/storage/blocking"
 	"github.com/ebbkv/ebb/internal/storage/cache"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/runrecord"
@@ -171,11 +172,12 @@ func Open(cfg Config) (*Store, error) {
 	if measured, ok := s.space.measureRoom(); ok {
 		s.setRoom(measured)
 	}
+	s.loop.logSync.thread = blocking.NewThread(s.loop.runner.WakeOn)
+	s.disk.calls.Follow(cfg.FS.PathJoin(cfg.Dir, logFolder), s.loop.logSync.thread.UnderWay)
 	s.tasks.Go(s.run)
 	s.tasks.Go(s.watchDisk)
 	s.tasks.Go(s.newLinkWatch().watchLinks)
 	s.tasks.Go(s.watchRoom)
-	s.tasks.Go(s.syncLog)
 	for _, st := range s.loop.stripes {
 		s.tasks.Go(st.runCommitter)
 	}
@@ -234,6 +236,7 @@ func (s *Store) Close() error {
 	s.cancel()
 	s.engine.StopWaiting()
 	s.tasks.Wait()
+	err := s.loop.logSync.thread.Close()
 	s.gets.drain()
 	s.scans.drain()
 	s.plans.drain()
@@ -241,7 +244,7 @@ func (s *Store) Close() error {
 	if sound {
 		s.prepareStop()
 	}
-	return errors.Join(s.log.Close(), s.engine.Close())
+	return errors.Join(err, s.log.Close(), s.engine.Close())
 }
 
 func (s *Store) now() time.Duration { return s.leases.Now() }

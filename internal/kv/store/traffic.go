@@ -60,10 +60,12 @@ func (l *loop) noteDelay(delay time.Duration) {
 	}
 }
 
-// noteSync is told how long a sync of the log took.
-func (s *Store) noteSync(took time.Duration) {
+// noteSync is told of each sync of the log, before anything that waited for it runs.
+func (s *Store) noteSync(took time.Duration, bytes int64) {
+	s.running.counters.Synced.Store(uint64(s.log.Synced()))
+	s.health.judge.Synced(took, bytes)
 	s.timings.sync.Observe(took.Seconds())
-	if late := took - promptTurn - slowSync*s.logSync.usual.follow(took); late > 0 {
+	if late := took - promptTurn - slowSync*s.loop.logSync.usual.follow(took); late > 0 {
 		s.budget.Late(late)
 	}
 }

@@ -9,7 +9,6 @@ package slow
 import (
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -82,7 +81,7 @@ const (
 type Judge struct {
 	disk, cpu series
 	// syncTime and syncSquares sum the microseconds of the syncs since the last Tick, and their squares.
-	syncTime, syncSquares atomic.Int64
+	syncTime, syncSquares int64
 	links                 map[uint32]*link
 	// figures is what heartbeats say of this node. It is replaced, and never modified.
 	figures []int64
@@ -100,11 +99,11 @@ type Judge struct {
 	unwell, proof time.Duration
 }
 
-// Synced takes the time and the size of a sync of the log. It alone may be called from any task.
+// Synced takes the time and the size of a sync of the log.
 func (j *Judge) Synced(took time.Duration, bytes int64) {
 	micros := max(1, min(took, time.Minute).Microseconds()-bytes/bytesPerMicrosecond)
-	j.syncTime.Add(micros)
-	j.syncSquares.Add(micros * micros)
+	j.syncTime += micros
+	j.syncSquares += micros * micros
 }
 
 // NoteStalledTests says that large messages stall on most of the node's links. A node that has shed its ranges for a slow network
@@ -124,9 +123,10 @@ func (j *Judge) NoteBacklog(now time.Duration) {
 // Tick must be called once a second, with the time for which the CPU was withheld in the last.
 func (j *Judge) Tick(now, steal time.Duration) {
 	j.cpu.add(steal)
-	if squares, sum := j.syncSquares.Swap(0), j.syncTime.Swap(0); sum > 0 {
-		j.disk.add(time.Duration(squares/sum) * time.Microsecond)
+	if j.syncTime > 0 {
+		j.disk.add(time.Duration(j.syncSquares/j.syncTime) * time.Microsecond)
 	}
+	j.syncTime, j.syncSquares = 0, 0
 	for node, l := range j.links {
 		if now-l.heard >= forgetAfter {
 			delete(j.links, node)

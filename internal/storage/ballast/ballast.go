@@ -13,8 +13,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
 const (
@@ -150,8 +148,4 @@ func (f file) insist(write func(done int) (int, error)) (done int, err error) {
 		done += n
 	}
 	return done, err
-}
-
-func (f file) TryWriteAndSync(a, b blocking.Piece) (bool, error) {
-	return blocking.TryWriteAndSync(f.File, a, b)
 }

@@ -4,7 +4,6 @@ package blocking
 
 import (
 	"os"
-	"runtime"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,19 +67,4 @@ func (f file) SyncTo(length int64) (fullSync bool, err error) {
 	default:
 		return false, &os.PathError{Op: "sync_file_range", Path: f.name, Err: errno}
 	}
-}
-
-// TryWriteAndSync implements Syncer.
-func (f file) TryWriteAndSync(a, b Piece) (tried bool, err error) {
-	write := func(p Piece) kernel.Call {
-		size := uintptr(len(p.Data))
-		return kernel.Call{Trap: unix.SYS_PWRITE64, A1: f.Fd(), A2: uintptr(unsafe.Pointer(unsafe.SliceData(p.Data))), A3: size, A4: uintptr(p.Offset), Want: size}
-	}
-	done, errno := kernel.Aside(write(a), write(b), kernel.Call{Trap: unix.SYS_FDATASYNC, A1: f.Fd()})
-	runtime.KeepAlive(a.Data)
-	runtime.KeepAlive(b.Data)
-	if done == 2 {
-		err = &os.PathError{Op: "fdatasync", Path: f.name, Err: errno}
-	}
-	return done >= 2, err
 }

@@ -23,6 +23,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
 const (
@@ -167,7 +169,14 @@ func (l *Log) Seal() uint64 {
 // After an error the log takes no more writes: a failed fsync may have lost anything it covered.
 func (l *Log) Sync() (uint64, error) { return l.writer.sync() }
 
-// Synced returns the bytes that the log has ever made durable. It belongs to the task that calls Sync.
+// BeginSync is a way to sync without waiting. If what is sealed needs only one plain write, it returns that for a thread
+// to make, or else nil. No sync may be under way. Once the write is ready EndSync ends it, and Sync does in any case.
+func (l *Log) BeginSync() *blocking.Write { return l.writer.begin() }
+
+// EndSync returns what Sync does, but for what was sealed before BeginSync.
+func (l *Log) EndSync() (uint64, error) { return l.writer.finish() }
+
+// Synced returns the bytes that the log has ever made durable. No sync may be under way.
 func (l *Log) Synced() int64 { return int64(l.writer.durable) }
 
 // Close syncs what is buffered and closes the files. Nothing else may be using the log.

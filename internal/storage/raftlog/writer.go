@@ -58,12 +58,16 @@ type writer struct {
 	writing  batch  // sync fills in its frame headers without the lock; the loop reads only entries
 	sequence uint64 // of the last seal
 
-	// The rest belongs to the task that calls sync.
+	// The rest belongs to whoever is syncing.
 	folder  *folder
 	current *segment
 	durable uint64 // the position where the synced stream ends
 	buffer  []byte
 	err     error
+	// taken is the sequence number of writing. While begun, all that is left to do for that is plain.
+	taken uint64
+	begun bool
+	plain blocking.Write
 }
 
 // take seals b and returns its sequence number.
@@ -84,24 +88,53 @@ func (w *writer) readAt(p []byte, position uint64) bool {
 	return w.sealed.readAt(p, position) || w.writing.readAt(p, position)
 }
 
+// advance moves what is sealed on to writing.
+func (w *writer) advance() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sealed.moveTo(&w.writing)
+	w.taken = w.sequence
+}
+
+// begin makes no call to the disk. It returns nil if any is needed but those of one plain write.
+func (w *writer) begin() *blocking.Write {
+	b, s := &w.sealed, w.current // only the caller seals
+	changesFiles := len(b.begins)+len(b.retires)+len(b.releases) > 0 || w.folder.frugal.Load() && len(w.folder.spares) > 0
+	if w.err != nil || changesFiles || len(b.data) == 0 || int64(len(b.data)) > s.slots.room() || s.offset(b.end())+frameHeaderBytes > s.size {
+		return nil
+	}
+	w.advance()
+	w.prepare(w.writing.data)
+	w.begun = true
+	return &w.plain
+}
+
+// finish ends what begin began.
+func (w *writer) finish() (uint64, error) {
+	w.begun = false
+	return w.end(w.plain.Finish())
+}
+
 func (w *writer) sync() (uint64, error) {
+	if w.begun {
+		_, _ = w.finish() // its error is kept
+	}
 	if w.err != nil {
 		return 0, w.err
 	}
-	w.mu.Lock()
-	w.sealed.moveTo(&w.writing)
-	sequence := w.sequence
-	w.mu.Unlock()
+	w.advance()
+	return w.end(w.write(&w.writing))
+}
 
-	if err := w.write(&w.writing); err != nil {
+func (w *writer) end(err error) (uint64, error) {
+	if err != nil {
 		w.err = fmt.Errorf("writing the Raft log in %s: %w", w.folder.Dir, err)
 		return 0, w.err
 	}
-
 	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.writing.reset(w.durable)
-	w.mu.Unlock()
-	return sequence, nil
+	return w.taken, nil
 }
 
 // write makes b durable. A segment is synced before the next one exists, so only the last can be torn.
@@ -139,24 +172,33 @@ func (w *writer) append(frames []byte) error {
 	if len(frames) == 0 {
 		return nil
 	}
-	s, start := w.current, w.durable
-	s.finishFrames(frames, start)
-	w.durable += uint64(len(frames))
+	s := w.current
 	if int64(len(frames)) > s.slots.room() {
-		return w.appendLarge(frames, start)
+		return w.appendLarge(frames)
 	}
-	w.buffer = s.slots.encode(w.buffer[:0], note{start, frames})
-	noted := s.slots.take(w.buffer)
-	w.buffer = s.appendTrailer(w.buffer, w.durable)
+	w.prepare(frames)
 	if err := s.makeRoom(s.offset(w.durable)+frameHeaderBytes, len(frames), w.folder.SegmentBytes); err != nil {
 		return err
 	}
-	return blocking.WriteAndSync(s.file, noted, blocking.Piece{Data: w.buffer[noteHeaderBytes:], Offset: s.offset(start)})
+	return w.plain.Finish()
+}
+
+// prepare makes plain the write of frames that fit a slot.
+func (w *writer) prepare(frames []byte) {
+	s, start := w.current, w.durable
+	s.finishFrames(frames, start)
+	w.durable += uint64(len(frames))
+	w.buffer = s.slots.encode(w.buffer[:0], note{start, frames})
+	noted := s.slots.take(w.buffer)
+	w.buffer = s.appendTrailer(w.buffer, w.durable)
+	w.plain = blocking.Write{File: s.file, Pieces: [...]blocking.Piece{noted, {Data: w.buffer[noteHeaderBytes:], Offset: s.offset(start)}}}
 }
 
 // appendLarge is append for frames that fit no slot.
-func (w *writer) appendLarge(frames []byte, start uint64) error {
-	s := w.current
+func (w *writer) appendLarge(frames []byte) error {
+	s, start := w.current, w.durable
+	s.finishFrames(frames, start)
+	w.durable += uint64(len(frames))
 	if _, err := s.file.WriteAt(frames, s.offset(start)); err != nil {
 		return err
 	}

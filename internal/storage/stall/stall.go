@@ -11,8 +11,6 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
 // Watch is the calls under way in some file systems. Its zero value is ready, and it is safe for concurrent use.
@@ -20,6 +18,17 @@ type Watch struct {
 	mu    sync.Mutex
 	looks int
 	calls list.List // of call, oldest first
+	// aside, if set, numbers the call that a thread is making past the file systems. It was last seen to be number.
+	aside     func() (number uint32, ok bool)
+	asideCall call
+	number    uint32
+}
+
+// Follow has the calls that a thread makes for a path watched too.
+func (w *Watch) Follow(path string, underWay func() (number uint32, ok bool)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.aside, w.asideCall.path = underWay, path
 }
 
 type call struct {
@@ -34,6 +43,13 @@ func (w *Watch) Look() (path string, looks int) {
 	if oldest := w.calls.Front(); oldest != nil {
 		c := oldest.Value.(call)
 		path, looks = c.path, w.looks-c.began
+	}
+	if w.aside != nil {
+		if number, ok := w.aside(); !ok || number != w.number {
+			w.number, w.asideCall.began = number, w.looks
+		} else if c := w.asideCall; w.looks-c.began > looks {
+			path, looks = c.path, w.looks-c.began
+		}
 	}
 	w.looks++
 	return path, looks
@@ -160,9 +176,4 @@ func (f file) SyncTo(length int64) (fullSync bool, err error) {
 func (f file) Close() error {
 	defer f.w.end(f.w.begin(f.path))
 	return f.File.Close()
-}
-
-func (f file) TryWriteAndSync(a, b blocking.Piece) (bool, error) {
-	defer f.w.end(f.w.begin(f.path))
-	return blocking.TryWriteAndSync(f.File, a, b)
 }

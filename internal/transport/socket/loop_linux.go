@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -21,11 +23,11 @@ type role struct {
 	beat time.Duration
 	// leastUnread is the least that any client had waited, of those read since the last turn began. backlog is this turn's.
 	leastUnread, backlog time.Duration
-	// running says that a turn is under way, and guest that no worker has it. turns counts those begun, and cost is the usual time of one.
-	running, guest, stuck bool
-	turns                 uint64
-	cost                  estimate
-	ended                 *sync.Cond
+	// running says that a turn is under way. turns counts those begun, and cost is the usual time of one.
+	running, stuck bool
+	turns          uint64
+	cost           estimate
+	ended          *sync.Cond
 	// took is the time of the last turn.
 	took time.Duration
 	// holder runs the turn, and is nil before the first. fork is set while some of its parts may wait, and helpers counts the other workers that are running any.
@@ -49,7 +51,7 @@ func (p *Poller) loopWork() time.Duration {
 }
 
 func (r *role) workersInTurn() int {
-	if r.running && !r.guest {
+	if r.running {
 		return 1 + r.helpers
 	}
 	return r.helpers
@@ -115,26 +117,12 @@ func (p *Poller) Wake() {
 	}
 }
 
-// guests has the buffers of goroutines that work for a poller only for a moment.
-var guests = sync.Pool{New: func() any { return newWorker(nil) }}
+// wakeEvent stands for a descriptor in the events of WakeOn.
+const wakeEvent = -1
 
-// WakeHere implements [sched.Loop]. If no worker is awake, the caller runs the turn and writes what it has sent.
-func (p *Poller) WakeHere() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.loop.want(p.now()); p.active+p.guests == 0 && p.loop.ready() && !p.closed {
-		w := guests.Get().(*worker)
-		w.Poller, p.loop.guest = p, true
-		p.guests++
-		w.turn()
-		w.send()
-		p.guests--
-		p.loop.ended.Broadcast()
-		p.setAlarm()
-		w.Poller = nil
-		guests.Put(w)
-	}
-	p.staff()
+// WakeOn implements [sched.Loop].
+func (p *Poller) WakeOn(event int) bool {
+	return unix.EpollCtl(p.urgent, unix.EPOLL_CTL_ADD, event, &unix.EpollEvent{Events: unix.EPOLLIN | edgeTriggered, Fd: wakeEvent}) == nil
 }
 
 // Backlog implements [sched.Loop]. Only a turn's holder sets or reads the value.
@@ -167,7 +155,7 @@ func (w *worker) turn() {
 	w.mu.Lock()
 	r.took = ended - began
 	r.cost.learn(r.took)
-	r.running, r.guest, r.stuck, r.deadline = false, false, false, ended+min(wait, time.Hour)
+	r.running, r.stuck, r.deadline = false, false, ended+min(wait, time.Hour)
 	r.tick(ended)
 	r.ended.Broadcast()
 }

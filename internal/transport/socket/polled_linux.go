@@ -159,6 +159,9 @@ func (c *polled) Flush() {
 	}
 }
 
+// guests has the buffers of goroutines that write a connection themselves.
+var guests = sync.Pool{New: func() any { return new(worker) }}
+
 func (c *polled) FlushNow() {
 	if c.writing.want() {
 		w := guests.Get().(*worker)

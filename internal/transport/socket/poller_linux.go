@@ -21,7 +21,7 @@ import (
 // Another worker is woken only when what waits would take much longer than waking it.
 //
 //	Go's own poller ─▶ urgent set ─▶ other nodes' connections
-//	                              ─▶ the timer
+//	                              ─▶ the timer, and the end of the log's sync
 //	                              ─▶ clients' set, unless they are left to gather ─▶ clients' connections
 //
 // The last worker to run out of work waits for the urgent set as any goroutine waits for a socket.
@@ -44,9 +44,9 @@ type Poller struct {
 	shared queue
 	loop   role
 	beat   beat
-	// active and idle count workers, and guests the callers of WakeHere. watched says that a worker waits for events.
-	active, idle, guests int
-	watched              bool
+	// active and idle count workers. watched says that a worker waits for events.
+	active, idle int
+	watched      bool
 	// alarm is when the timer rings.
 	alarm time.Duration
 }
@@ -105,9 +105,6 @@ func (p *Poller) Close() {
 	conns := p.conns
 	p.conns = nil
 	close(p.recruits)
-	for p.guests > 0 {
-		p.loop.ended.Wait()
-	}
 	p.mu.Unlock()
 	for _, c := range conns {
 		c.Close(net.ErrClosed)
@@ -138,7 +135,7 @@ func (p *Poller) join(q *queue, c chore) {
 
 // staff wakes a worker if there is work and nobody to do it, or too much for those who are awake.
 func (p *Poller) staff() {
-	awake := p.active + p.guests
+	awake := p.active
 	if p.loop.stuck {
 		awake -= 1 + p.loop.helpers
 	}

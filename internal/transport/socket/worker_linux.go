@@ -54,7 +54,6 @@ func (w *worker) run() {
 		yields := w.loop.turn != nil
 		w.mu.Unlock()
 		if now := w.now(); yields && now-w.yielded > yieldEvery {
-			kernel.NoticeAside()
 			runtime.Gosched()
 			w.yielded = w.now()
 		}
@@ -75,11 +74,6 @@ func (w *worker) cycle() {
 	if w.loop.ready() && (w.clientReads.len() == 0 || now-w.loop.since > longestDeferral) {
 		w.turn()
 	}
-	w.send()
-}
-
-// send does some of the work that a turn leaves.
-func (w *worker) send() {
 	w.catchUp(&w.urgentWrites)
 	w.catchUp(&w.shared)
 	w.catchUp(&w.clientWrites)
@@ -114,6 +108,8 @@ func (w *worker) takeEvents(events []unix.EpollEvent, since time.Duration) {
 	for _, e := range events {
 		if c := w.conns[e.Fd]; c != nil {
 			c.notice(e.Events, since)
+		} else if e.Fd == wakeEvent {
+			w.loop.want(since)
 		} else if b := &w.beat; int(e.Fd) == w.clients && !b.holding && !b.waiting {
 			b.waiting, b.at = true, since
 		}
