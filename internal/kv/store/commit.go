@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -69,7 +68,7 @@ func (s *stripe) commitSoon() {
 	c, filled := &s.committer, s.env.Batch
 	switch {
 	case filled.Empty():
-	case int64(filled.Len()) >= s.sizes.turn/4, trial.Commit && filled.Len() < 64<<10 && s.loop.now()-c.last >= commitWithin:
+	case int64(filled.Len()) >= s.sizes.turn/4:
 		s.commit() // so that the next turn sees whether large entries have flooded the engine
 	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin:
 		if c.needed = filled.Mark(); filled.OnlyWrites() {

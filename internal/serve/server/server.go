@@ -16,7 +16,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/cluster/node"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/storage/blocking"
@@ -116,9 +115,6 @@ func Start(config Config) (_ *Server, err error) {
 		s.pool.Close()
 		s.poller.Close()
 		return nil, errors.Join(err, closeRecord(), listener.Close(), s.folder.Close())
-	}
-	if trial.Spare {
-		runtime.GOMAXPROCS(trial.Cores + 1)
 	}
 	s.unwatch = watchGeneration(s.logger, s.node.Reverted)
 	s.unshare = shareMemory(config.Memory, s.node.LendCache)
