@@ -29,7 +29,7 @@ const (
 	// GateUntraced is for Settings.untraced_until. An older node would drop it, and run a resend that it cannot recognise.
 	GateUntraced Gate = Version6
 	// GateReceiptKeys: it would refuse a transaction that is anchored at a receipt key, or that has an idempotency key and no writes.
-	// It would also remember a failure that is to be forgotten.
+	// It would also remember a failure that is to be forgotten, and miss the receipt of a try that is not among the decisions.
 	GateReceiptKeys Gate = Version6
 	// GateReadsByRound: as a new leader, it would write before the timekeepers had its clock, and the old one would miss that.
 	GateReadsByRound Gate = Version6

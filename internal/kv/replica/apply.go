@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
@@ -72,6 +73,8 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 		r.decisions.drop(r.records(), c.Forget)
 	}
 	switch {
+	case c.Decision.GetClient() != 0 && c.Decision.Id.High == c.Decision.Client:
+		r.keepReceipt(c.Decision, keys.WritesKey(c.Writes, c.Decision.Anchor))
 	case c.Decision != nil:
 		r.applyDecision(c.Decision, decoded.Record)
 	case takes != nil:

@@ -119,7 +119,7 @@ func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 		case t.Idempotency != nil:
 			r.storeReceipt(commit.KeyReceiptOf(t, t.Anchor, own.At, own.Succeeded))
 		default:
-			r.decisions.add(r.records(), commit.ReceiptOf(t, t.Anchor, own).CloneVT())
+			r.keepReceipt(commit.ReceiptOf(t, t.Anchor, own), true)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"math"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -12,6 +13,27 @@ import (
 // A retry looks for its earlier try among the versions that its anchor has had since the call began. At a hot key
 // those are hundreds of thousands, and a client that comes back has thousands of retries. So an anchor has one
 // search under way at a time, and the retries that arrive meanwhile share the next.
+
+// keepReceipt leaves what a search needs to find a transaction that has more than one way to write. If its conditions held and it wrote its
+// anchor, that version is enough. Any other gets a receipt beside the anchor's versions, so that neither memory nor a split has to carry it.
+// A leader of release 0.5.0 looks only among the decisions, so there they stay until the range has logged that it has no such leader.
+func (r *Replica) keepReceipt(d *pb.Decision, writesAnchor bool) {
+	if !r.applied.ForwardsKeys || r.desc.Id == pb.MetaRange {
+		r.decisions.add(r.records(), d.CloneVT())
+	} else if !d.Outcome.Succeeded || !writesAnchor {
+		r.storeReceipt(&pb.KeyReceipt{Anchor: d.Anchor, Id: tryID(d.Client, d.Sequence), At: d.Outcome.At, Succeeded: d.Outcome.Succeeded})
+	}
+}
+
+func (r *Replica) offerStoredReceipts() {
+	if !r.applied.ForwardsKeys && r.decisions.table.Receipts() > 0 && r.env.Window.Policy.Allows(pb.GateReceiptKeys) {
+		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), ForwardKeys: true}, nil, nil)
+	}
+}
+
+func tryID(client, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, keys.HashBytes), client), sequence)
+}
 
 // searchName says which retries share a search. One that began long before the others would make theirs as long as its own.
 type searchName struct {
@@ -74,7 +96,7 @@ type soughtTry struct {
 func (d *dedup) describeTry(t *pb.Txn) soughtTry {
 	s := soughtTry{txn: t, byReceipt: keys.NeedsReceipt(t), complete: d.r.applied.Threshold <= t.Start, within: keys.TxnWithin(t, d.r.desc.Span)}
 	if s.byReceipt {
-		s.complete = d.r.env.Clock.Now() <= t.Start+commit.ReceiptLife
+		s.complete = s.complete && d.r.env.Clock.Now() <= t.Start+commit.ReceiptLife
 		if found := d.r.decisions.table.Receipt(t); found != nil {
 			s.receipt = found.Outcome
 		}
@@ -87,9 +109,7 @@ func (d *dedup) describeTry(t *pb.Txn) soughtTry {
 func findTries(reader *mvcc.Reader, anchor []byte, sought []soughtTry) error {
 	found, after := map[mvcc.Request]int64{}, int64(math.MaxInt64)
 	for _, s := range sought {
-		if t := s.txn; !s.byReceipt {
-			found[mvcc.Request{Client: t.Client, Sequence: t.Sequence}], after = 0, min(after, t.Start)
-		}
+		found[mvcc.Request{Client: s.txn.Client, Sequence: s.txn.Sequence}], after = 0, min(after, s.txn.Start)
 	}
 	if err := reader.FindRequests(anchor, after, found); err != nil {
 		return err
@@ -97,7 +117,13 @@ func findTries(reader *mvcc.Reader, anchor []byte, sought []soughtTry) error {
 	for i := range sought {
 		s := &sought[i]
 		at, succeeded := s.receipt.GetAt(), s.receipt.GetSucceeded()
-		if !s.byReceipt {
+		if s.byReceipt && at == 0 {
+			stored, err := reader.Receipt(anchor, tryID(s.txn.Client, s.txn.Sequence))
+			if at, succeeded = stored.GetAt(), stored.GetSucceeded(); err != nil {
+				return err
+			}
+		}
+		if at == 0 && (s.complete || !s.byReceipt) { // once a receipt may have gone, a version could be either branch's
 			at, succeeded = found[mvcc.Request{Client: s.txn.Client, Sequence: s.txn.Sequence}], true
 		}
 		if at != 0 {
