@@ -11,8 +11,8 @@ import (
 // syncFaults lose nothing that the kernel has been given, or only for an instant, so killing a process does not show them.
 var syncFaults = []fault{
 	{name: "acknowledging without fdatasync", edits: []edit{
-		{"storage/raftlog.append", "return blocking.WriteAndSync(s.file, ", "return blocking.WriteAndSync(unsynced{s.file}, "},
-		{"storage/raftlog/notes.go", "// slots is where", "type unsynced struct{ vfs.File }\nfunc (unsynced) SyncData() error { return nil }\n$0"},
+		{"storage/blocking/write.go", "return w.File.SyncData()", "return nil"},
+		{"storage/blocking/thread_linux.go", "Trap: unix.SYS_FDATASYNC", "Trap: unix.SYS_SCHED_YIELD"},
 	}},
 	ackBeforeSync,
 }

@@ -3,6 +3,7 @@
 package blocking
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -69,23 +70,53 @@ func TestFailuresAreReported(t *testing.T) {
 	}
 }
 
-func TestWriteAndSync(t *testing.T) {
-	name := filepath.Join(t.TempDir(), "file")
-	f, err := FS.Create(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
+// throughThread has a thread make a write, and closes it, which waits for that.
+func throughThread(t *testing.T, f vfs.File, a, b Piece) *Write {
+	w, thread := &Write{File: f, Pieces: [...]Piece{a, b}}, NewThread(func(int) bool { return true })
+	if !thread.Start(w) {
+		t.Fatal("the thread refused the write")
+	}
+	if err := thread.Close(); err != nil {
 		t.Fatal(err)
 	}
-	a, b := Piece{[]byte("ab"), 3}, Piece{[]byte("cde"), 0}
-	if tried, err := TryWriteAndSync(f, a, b); !tried || err != nil {
-		t.Fatalf("it was tried: %t, with the error %v", tried, err)
+	return w
+}
+
+// elsewhere has the descriptor of one file, and the ordinary calls of another.
+type elsewhere struct {
+	vfs.File
+	fd uintptr
+}
+
+func (f elsewhere) Fd() uintptr { return f.fd }
+
+func TestThreadWritesAndSyncs(t *testing.T) {
+	open := func(name string) vfs.File {
+		f, err := FS.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = f.Close() })
+		return f
 	}
-	if data, err := os.ReadFile(name); string(data) != "cdeab" {
-		t.Errorf("the file has %q (%v)", data, err)
-	}
-	if err := WriteAndSync(f, a, Piece{b.Data, -1}); err == nil {
-		t.Error("a write at a negative offset succeeded")
-	}
-	if err := f.Close(); err != nil {
-		t.Error(err)
+	for _, c := range []struct {
+		name, device, want string
+		ready              bool
+		err                error
+	}{
+		{name: "a file", want: "cdeab", ready: true},
+		{name: "writes that find no room are made again", device: "/dev/full", want: "cdeab"},
+		{name: "a sync that fails is not", device: "/dev/null", ready: true, err: syscall.EINVAL},
+	} {
+		name := filepath.Join(t.TempDir(), "file")
+		f := open(name)
+		if c.device != "" {
+			f = elsewhere{f, open(c.device).Fd()}
+		}
+		w := throughThread(t, f, Piece{bytes.Clone([]byte("ab")), 3}, Piece{bytes.Clone([]byte("cde")), 0})
+		ready, err := w.Ready(), w.Finish()
+		if data, _ := os.ReadFile(name); ready != c.ready || !errors.Is(err, c.err) || string(data) != c.want {
+			t.Errorf("%s: the write was ready: %t, and ended with %v and the contents %q", c.name, ready, err, data)
+		}
 	}
 }

@@ -11,7 +11,8 @@
 // its group completely (member, hard state, and the entry that its own entries follow), so the log can be
 // replayed from the start of any segment, and dropping the oldest one needs no checkpoint of busy groups.
 //
-// Sync may run on one other task. All other methods belong to the store's loop. In one part of a turn, several cores may
+// Sync may run on one other task, or a thread make the write that BeginSync returns.
+// All other methods belong to the store's loop. In one part of a turn, several cores may
 // call Unsynced, EntryBytes and the methods of different Groups at once, while nothing else but Sync is called.
 package raftlog
 

@@ -272,3 +272,30 @@ func FuzzOpen(f *testing.F) {
 		must(Open(opts))
 	})
 }
+
+func TestSyncThatHasBegunVouchesOnlyForWhatWasSealed(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	opts := Options{FS: fs, Dir: "log"}
+	l := must(Open(opts))
+	g := l.Group(1, 1, 0, 0)
+	fill(g, 1)
+	seal := func() uint64 {
+		g.Append(HardState{}, []*pb.LogEntry{entry(g.last()+1, 1, payload(g.last()+1))})
+		return l.Seal()
+	}
+	first := seal()
+	if l.BeginSync() == nil {
+		t.Fatal("a small entry needs more than a plain write")
+	}
+	if seal(); !holdsAll(l, 3) || must(l.EndSync()) != first {
+		t.Error("the sync has lost an entry, or vouches for a later seal")
+	}
+	if opts.FS = fs.CrashClone(vfs.CrashCloneCfg{}); !holdsAll(must(Open(opts)), 2) {
+		t.Error("a crash does not leave just the entries that were synced")
+	}
+	l.BeginSync()
+	seal()
+	if check(t, l.Close()); !holdsAll(must(Open(Options{FS: fs, Dir: "log"})), 4) {
+		t.Error("closing during a sync has lost an entry")
+	}
+}

@@ -136,7 +136,11 @@ func (w *world) seal() {
 }
 
 func (w *world) sync() {
-	must(w.log.Sync())
+	if w.rng.IntN(3) > 0 && w.log.BeginSync() != nil && w.rng.IntN(2) > 0 {
+		must(w.log.EndSync())
+	} else {
+		must(w.log.Sync())
+	}
 	if w.crashed != nil {
 		w.open(w.crashed)
 	}

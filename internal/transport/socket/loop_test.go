@@ -62,10 +62,10 @@ func TestEveryWakeIsFollowedByATurnAndNoTurnsOverlap(t *testing.T) {
 	})
 	for range 300 {
 		var callers sync.WaitGroup
-		for _, wake := range []func(){p.Wake, p.WakeHere, p.Wake, p.WakeHere} {
+		for range 4 {
 			callers.Go(func() {
 				asked.Add(1)
-				wake()
+				p.Wake()
 			})
 		}
 		callers.Wait()
@@ -106,34 +106,28 @@ func TestTurnComesWhenItsWaitIsOver(t *testing.T) {
 }
 
 func TestSocketsAreServedWhileATurnHangs(t *testing.T) {
-	for _, here := range []bool{false, true} {
-		p, hung, release := newPoller(t, 1), make(chan struct{}), make(chan struct{})
-		var hang atomic.Bool
-		runLoop(t, p, func(time.Duration) time.Duration {
-			if hang.Swap(false) {
-				close(hung)
-				<-release
-			}
-			return sched.Forever
-		})
-		wake := func(*mirror, []byte) { p.Wake() }
-		if here {
-			wake = func(*mirror, []byte) { time.AfterFunc(5*time.Millisecond, p.WakeHere) }
+	p, hung, release := newPoller(t, 1), make(chan struct{}), make(chan struct{})
+	var hang atomic.Bool
+	runLoop(t, p, func(time.Duration) time.Duration {
+		if hang.Swap(false) {
+			close(hung)
+			<-release
 		}
-		_, trigger := connect(t, Options{Poller: p}, wake)
-		_, far := connect(t, Options{Poller: p}, nil)
-		time.Sleep(5 * time.Millisecond)
-		hang.Store(true)
-		_, _ = trigger.Write([]byte("x"))
-		await(t, "the hang", hung)
-		_ = far.SetDeadline(time.Now().Add(patience))
-		for range 3 {
-			if err := roundTrip(far, noise(10)); err != nil {
-				t.Error(err)
-			}
+		return sched.Forever
+	})
+	_, trigger := connect(t, Options{Poller: p}, func(*mirror, []byte) { p.Wake() })
+	_, far := connect(t, Options{Poller: p}, nil)
+	time.Sleep(5 * time.Millisecond)
+	hang.Store(true)
+	_, _ = trigger.Write([]byte("x"))
+	await(t, "the hang", hung)
+	_ = far.SetDeadline(time.Now().Add(patience))
+	for range 3 {
+		if err := roundTrip(far, noise(10)); err != nil {
+			t.Error(err)
 		}
-		close(release)
 	}
+	close(release)
 }
 
 func TestAnswersFromTheLoopReachManyCallers(t *testing.T) {

@@ -189,3 +189,23 @@ func spin(d time.Duration) {
 		continue
 	}
 }
+
+// The counter is never read, so each raising must count by itself.
+func TestEveryRaisingOfAnEventIsFollowedByATurn(t *testing.T) {
+	p, turned := newPoller(t, 2), make(chan struct{}, 1)
+	event, err := unix.Eventfd(0, unix.EFD_NONBLOCK)
+	if err != nil || !p.WakeOn(event) {
+		t.Fatalf("the event is not watched: %v", err)
+	}
+	defer unix.Close(event)
+	runLoop(t, p, func(time.Duration) time.Duration {
+		notify(turned)
+		return sched.Forever
+	})
+	for range 100 {
+		await(t, "a turn", turned)
+		if _, err := unix.Write(event, []byte{1, 0, 0, 0, 0, 0, 0, 0}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
