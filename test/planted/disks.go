@@ -41,7 +41,7 @@ func init() {
 			{"kv/store.watchDisk", ">= hungAfter", ">= 1000*hungAfter"},
 		}},
 		{name: "log: a small write has no copy", unit: "TestDamageToTheLastSyncIsNotTakenForATornWrite", unitIn: "storage/raftlog", edits: []edit{
-			{"storage/raftlog.append", "s.slots.take(w.buffer)", "s.slots.take(w.buffer[:noteHeaderBytes])"},
+			{"storage/raftlog.prepare", "s.slots.take(w.buffer)", "s.slots.take(w.buffer[:noteHeaderBytes])"},
 		}},
 		{name: "log: damage may take the notes along with the frames", unit: "TestDamageToTheLastSyncIsNotTakenForATornWrite", unitIn: "storage/raftlog", edits: []edit{
 			{"storage/raftlog.readHeader", " || !bytes.HasPrefix(data[s.frames-headerBytes:], s.header())", ""},
@@ -50,7 +50,7 @@ func init() {
 			{"storage/raftlog.layOut", "salt: s.salt, ", ""},
 		}},
 		{name: "a failed sync of the disk counts as done", edits: []edit{
-			{"storage/blocking.WriteAndSync", "return f.SyncData()", "_ = f.SyncData()\nreturn nil"},
+			{"storage/blocking.Finish", "return w.File.SyncData()", "_ = w.File.SyncData()\nreturn nil"},
 		}},
 	}...)
 }

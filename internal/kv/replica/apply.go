@@ -74,7 +74,7 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 	}
 	switch {
 	case c.Decision.GetClient() != 0 && c.Decision.Id.High == c.Decision.Client:
-		r.keepReceipt(c.Decision, keys.WritesKey(c.Writes, c.Decision.Anchor))
+		keepReceipt(r, c.Decision, keys.WritesKey(c.Writes, c.Decision.Anchor))
 	case c.Decision != nil:
 		r.applyDecision(c.Decision, decoded.Record)
 	case takes != nil:

@@ -119,7 +119,7 @@ func (r *Replica) leaveReceipts(l *lock, outcome *pb.Outcome) {
 		case t.Idempotency != nil:
 			r.storeReceipt(commit.KeyReceiptOf(t, t.Anchor, own.At, own.Succeeded))
 		default:
-			r.keepReceipt(commit.ReceiptOf(t, t.Anchor, own), true)
+			keepReceipt(r, commit.ReceiptOf(t, t.Anchor, own), true)
 		}
 	}
 }

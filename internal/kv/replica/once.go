@@ -91,6 +91,9 @@ func (d *dedup) forget() {
 	maps.DeleteFunc(d.retries, func(_ requestID, seen retry) bool { return seen.sent < horizon })
 	d.forgetReservations()
 	d.dated.forget(horizon + memory)
+	if r := d.r; !r.applied.ForwardsKeys && r.decisions.table.Receipts() > 0 && r.env.Window.Policy.Allows(pb.GateReceiptKeys) {
+		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), ForwardKeys: true}, nil, nil) // see keepReceipt
+	}
 }
 
 // earlier returns the result of an earlier attempt that wrote, or nil if there was none. It has

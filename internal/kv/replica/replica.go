@@ -245,7 +245,6 @@ func (r *Replica) Tick() (awake bool) {
 		watching, swept := r.txns.Sweep()
 		if swept {
 			r.lead.dedup.forget()
-			r.offerStoredReceipts()
 		}
 		awake = watching || r.lead.dedup.remembers() || r.Mover.moving() || len(r.lead.inflight) > 0 || awake
 		r.Mover.advanceMove()

@@ -17,17 +17,11 @@ import (
 // keepReceipt leaves what a search needs to find a transaction that has more than one way to write. If its conditions held and it wrote its
 // anchor, that version is enough. Any other gets a receipt beside the anchor's versions, so that neither memory nor a split has to carry it.
 // A leader of release 0.5.0 looks only among the decisions, so there they stay until the range has logged that it has no such leader.
-func (r *Replica) keepReceipt(d *pb.Decision, writesAnchor bool) {
+func keepReceipt(r *Replica, d *pb.Decision, writesAnchor bool) {
 	if !r.applied.ForwardsKeys || r.desc.Id == pb.MetaRange {
 		r.decisions.add(r.records(), d.CloneVT())
 	} else if !d.Outcome.Succeeded || !writesAnchor {
 		r.storeReceipt(&pb.KeyReceipt{Anchor: d.Anchor, Id: tryID(d.Client, d.Sequence), At: d.Outcome.At, Succeeded: d.Outcome.Succeeded})
-	}
-}
-
-func (r *Replica) offerStoredReceipts() {
-	if !r.applied.ForwardsKeys && r.decisions.table.Receipts() > 0 && r.env.Window.Policy.Allows(pb.GateReceiptKeys) {
-		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), ForwardKeys: true}, nil, nil)
 	}
 }
 
