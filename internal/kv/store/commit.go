@@ -11,8 +11,8 @@ import (
 // What has been applied is in the log already, and the leaders' latest values are in their cache. So it need reach
 // the engine only when a reader is opened. Until then it gathers over several turns, and is committed off the loop.
 
-// commitWithin bounds how long it gathers, while there are turns.
-const commitWithin = 20 * time.Millisecond
+// commitWithin bounds how long it gathers, while there are turns. Each batch also stores the applied record of every range in it.
+const commitWithin = 200 * time.Millisecond
 
 // simulatedCommit stands for the time that a commit takes, so that later turns can run before it has ended.
 const simulatedCommit = 10 * time.Millisecond
