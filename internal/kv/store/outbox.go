@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/trial"
 )
 
 // Sending an answer touches its connection, which another core has just used, so it takes about as long as working
@@ -35,7 +36,7 @@ func (res *resources) sendAll(answers []answer) {
 func (s *stripe) post(a answer) {
 	o := &s.outbox
 	o.mu.Lock()
-	open := o.open && !s.aside()
+	open := o.open && !s.aside() && !trial.NoOutbox.On()
 	var full []answer
 	shares := o.shares
 	if open {
