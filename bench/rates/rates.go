@@ -20,8 +20,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
 	"github.com/ebbkv/ebb/internal/harness/drill/latency"
@@ -91,11 +91,15 @@ var Scenarios = []Scenario{
 // CPUSeconds returns the CPU time of some processes, as the kernel counts it.
 func CPUSeconds(pids []int) (total float64, err error) {
 	for _, pid := range pids {
-		var used unix.Timespec
-		if err := unix.ClockGettime(^int32(pid)<<3|2, &used); err != nil {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
 			return 0, err
 		}
-		total += float64(used.Nano()) / 1e9
+		stat, err := process.Stat()
+		if err != nil {
+			return 0, err
+		}
+		total += stat.CPUTime()
 	}
 	return total, nil
 }

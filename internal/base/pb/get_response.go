@@ -1,10 +1,6 @@
 package pb
 
-import (
-	"sync"
-
-	"github.com/ebbkv/ebb/internal/base/trial"
-)
+import "sync"
 
 // Most requests are gets of one cached key. Fresh memory for each answer is never in the processor's cache, so those that have been sent are used again.
 
@@ -42,7 +38,7 @@ func NewGetResponse(at int64) (response *Response, room *Version) {
 func (r *Response) Recycle() {
 	result := r.GetGet()
 	versions := result.GetVersions()
-	if trial.Fresh.On() || len(versions) != 1 || cap(versions) != 2 || versions[:2][1] != unshared || cap(versions[0].Value) > keptValueBytes {
+	if len(versions) != 1 || cap(versions) != 2 || versions[:2][1] != unshared || cap(versions[0].Value) > keptValueBytes {
 		return
 	}
 	*r, *result, *versions[0] = Response{Result: r.Result}, GetResult{Versions: versions}, Version{Value: versions[0].Value[:0], Tag: versions[0].Tag, User: versions[0].User}

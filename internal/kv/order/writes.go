@@ -6,7 +6,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/kv/timeline"
 )
 
@@ -201,7 +200,7 @@ func (n *Node) FlushRounds(beat, left time.Duration) time.Duration {
 			n.Oracle.WantCover(at)
 		}
 	}
-	if n.RoundPutOff = !trial.NoPutOff.On() && !hurried && left > 0 && n.Oracle.CanWait(left); n.RoundPutOff {
+	if n.RoundPutOff = !hurried && left > 0 && n.Oracle.CanWait(left); n.RoundPutOff {
 		return min(wait, sched.BeatEvery)
 	}
 	return min(wait, n.Oracle.Flush())

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -67,17 +66,11 @@ func (s *stripe) commitInOrder(batch *mvcc.Batch) {
 // commitSoon ends a turn. It waits for the engine only if that has not kept up.
 func (s *stripe) commitSoon() {
 	c, filled := &s.committer, s.env.Batch
-	within := commitWithin
-	if trial.Slow.On() {
-		within /= 10
-	}
 	switch {
 	case filled.Empty():
-	case false:
-		return
-	case int64(filled.Len()) >= s.sizes.turn/4, trial.Always.On() && (filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= within), trial.Commit.On() && filled.Len() < 64<<10 && s.loop.now()-c.last >= within:
+	case int64(filled.Len()) >= s.sizes.turn/4:
 		s.commit() // so that the next turn sees whether large entries have flooded the engine
-	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= within:
+	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin:
 		if c.needed = filled.Mark(); filled.OnlyWrites() {
 			c.needed = mvcc.Mark{}
 		}

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 )
 
 // lane runs reads on a fixed set of tasks. Gets, scans and rewinds' plans have a lane each, so that none waits
@@ -61,14 +60,6 @@ func (l *lane) start() {
 		return
 	}
 	l.mu.Lock()
-	if reads := l.queue; trial.Lanes.On() && !l.slow {
-		l.queue, l.added = nil, 0
-		l.mu.Unlock()
-		for _, read := range reads {
-			read()
-		}
-		return
-	}
 	defer l.mu.Unlock()
 	wake := 1
 	if len(l.queue) > l.added || l.slow {

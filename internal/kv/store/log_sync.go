@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/storage/blocking"
 )
 
@@ -16,7 +15,6 @@ type logSync struct {
 	// thread makes the usual sync, and wakes no task. One that changes files, is large or has failed is left to a task, as all are without a thread.
 	thread   *blocking.Thread
 	underWay bool
-	old      chan *blocking.Write
 	// lastSeal is the latest sequence number, and from the log's synced bytes as the sync began.
 	lastSeal, syncs uint64
 	from            int64
@@ -69,22 +67,7 @@ func (l *loop) seal() {
 func (l *loop) beginSync() {
 	if y := &l.logSync; !y.underWay && y.lastSeal > l.synced {
 		y.underWay, y.from = true, l.log.Synced()
-		if write := l.log.BeginSync(); write != nil && trial.Old.On() {
-			if y.old == nil {
-				y.old = make(chan *blocking.Write, 1)
-				go func() {
-					for write := range y.old {
-						began := l.rt.Mono()
-						write.Aside()
-						sequence, _ := l.log.Sync()
-						took := l.rt.Mono() - began
-						l.later(func() { l.endSync(sequence, took) })
-						l.runner.(interface{ WakeHere() }).WakeHere()
-					}
-				}()
-			}
-			y.old <- write
-		} else if write == nil || !y.thread.Start(write) {
+		if write := l.log.BeginSync(); write == nil || !y.thread.Start(write) {
 			l.tasks.Go(l.syncInTask)
 		}
 	}

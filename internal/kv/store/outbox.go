@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/trial"
 )
 
 // Sending an answer touches its connection, which another core has just used, so it takes about as long as working
@@ -36,7 +35,7 @@ func (res *resources) sendAll(answers []answer) {
 func (s *stripe) post(a answer) {
 	o := &s.outbox
 	o.mu.Lock()
-	open := o.open && !s.aside() && !trial.NoOutbox.On()
+	open := o.open && !s.aside()
 	var full []answer
 	shares := o.shares
 	if open {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/timeline"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -113,7 +112,7 @@ func (res *resources) finish(q *timedRequest, response *pb.Response) {
 	if res.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
 		res.timings.noteStages(q.Timeline, now)
 	}
-	spare := !trial.Fresh.On() && q.EndsWithItsAnswer()
+	spare := q.EndsWithItsAnswer()
 	if q.done(response); spare {
 		*q = timedRequest{post: q.post}
 		spareRequests.Put(q)

@@ -5,11 +5,9 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -35,12 +33,7 @@ func heapShare(total int64) int64 { return total*85/100 - 48<<20 }
 
 // speedUpCode keeps all of the program in memory, in huge pages, if what heapShare leaves has ample room for it.
 func speedUpCode(total int64) {
-	trial := os.Getenv("EBB_TRIAL")
-	if strings.Contains(trial, "heap") {
-		_ = unix.Madvise(make([]byte, 1<<30), unix.MADV_HUGEPAGE)
-		runtime.GC()
-	}
-	if total >= 1<<30 && !strings.Contains(trial, "nocode") {
+	if total >= 1<<30 {
 		kernel.UseHugePagesForCode()
 	}
 }

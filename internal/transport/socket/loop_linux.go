@@ -159,23 +159,3 @@ func (w *worker) turn() {
 	r.tick(ended)
 	r.ended.Broadcast()
 }
-
-var turnGuests = sync.Pool{New: func() any { return newWorker(nil) }}
-
-func (p *Poller) WakeHere() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.loop.want(p.now()); p.active == 0 && p.loop.ready() && !p.closed {
-		w := turnGuests.Get().(*worker)
-		w.Poller = p
-		p.active++
-		w.turn()
-		w.catchUp(&w.urgentWrites)
-		w.catchUp(&w.shared)
-		w.catchUp(&w.clientWrites)
-		p.active--
-		p.setAlarm()
-		turnGuests.Put(w)
-	}
-	p.staff()
-}

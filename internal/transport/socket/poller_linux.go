@@ -48,9 +48,7 @@ type Poller struct {
 	active, idle int
 	watched      bool
 	// alarm is when the timer rings.
-	alarm  time.Duration
-	door   int
-	direct bool
+	alarm time.Duration
 }
 
 const (
@@ -87,11 +85,7 @@ func (p *Poller) open() (err error) {
 	err = errors.Join(errors.Join(errs[:]...), unix.SetNonblock(p.urgent, true),
 		control(p.urgent, unix.EPOLL_CTL_ADD, p.timer, unix.EPOLLIN|edgeTriggered),
 		control(p.urgent, unix.EPOLL_CTL_ADD, p.clients, unix.EPOLLIN))
-	if p.door = p.urgent; os.Getenv("DOOR") != "" {
-		p.door, _ = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-		_, _ = unix.SetNonblock(p.door, true), control(p.door, unix.EPOLL_CTL_ADD, p.urgent, unix.EPOLLIN)
-	}
-	if p.file = os.NewFile(uintptr(p.door), "poller"); err == nil {
+	if p.file = os.NewFile(uintptr(p.urgent), "poller"); err == nil {
 		err = p.file.SetReadDeadline(time.Time{}) // which fails unless Go's poller has taken the file
 	}
 	if err == nil {

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"github.com/ebbkv/ebb/internal/base/kernel"
-	"github.com/ebbkv/ebb/internal/base/trial"
 )
 
 // Quiet returns conn with reads and writes that do not tell Go's scheduler about their system calls.
@@ -33,9 +32,6 @@ type quietConn struct {
 }
 
 func (c *quietConn) Read(buf []byte) (int, error) {
-	if trial.Loud.On() {
-		return c.Conn.Read(buf)
-	}
 	if len(buf) == 0 {
 		return 0, nil
 	}
@@ -47,9 +43,6 @@ func (c *quietConn) Read(buf []byte) (int, error) {
 }
 
 func (c *quietConn) Write(buf []byte) (n int, err error) {
-	if trial.Loud.On() {
-		return c.Conn.Write(buf)
-	}
 	for n < len(buf) && err == nil {
 		var step int
 		step, err = c.write.do(buf[n:])

@@ -3,13 +3,11 @@ package socket
 import (
 	"runtime"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 )
 
 const (
@@ -56,7 +54,6 @@ func (w *worker) run() {
 		yields := w.loop.turn != nil
 		w.mu.Unlock()
 		if now := w.now(); yields && now-w.yielded > yieldEvery {
-			kernel.NoticeAside()
 			runtime.Gosched()
 			w.yielded = w.now()
 		}
@@ -97,22 +94,8 @@ func (w *worker) rest(polled func(uintptr) bool) {
 		w.mu.Lock()
 	} else {
 		w.watched = true
-		direct := trial.Raw.On() && w.beat.holding
-		was := w.direct
-		w.direct = direct
 		w.mu.Unlock()
-		if direct != was && direct {
-			_ = control(w.door, unix.EPOLL_CTL_DEL, w.urgent, 0)
-			runtime.Gosched()
-		} else if direct != was {
-			_ = control(w.door, unix.EPOLL_CTL_ADD, w.urgent, unix.EPOLLIN)
-		}
-		if direct {
-			n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.urgent), uintptr(unsafe.Pointer(&w.events[0])), uintptr(len(w.events)), ^uintptr(0), 0, 0)
-			w.found = w.events[:max(int(n), 0)]
-		} else {
-			_ = w.raw.Read(polled) // it fails only as the poller closes
-		}
+		_ = w.raw.Read(polled) // it fails only as the poller closes
 		w.mu.Lock()
 		w.watched = false
 		w.active++
