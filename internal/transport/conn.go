@@ -242,9 +242,6 @@ func (c *conn) encode(buf []byte) []byte {
 			buf = appendMark(buf, c.mark)
 		default:
 			buf = appendMessage(appendHeader(buf, f.kind, f.size), f.body, f.size)
-			if response, ok := f.body.(*pb.Response); ok {
-				response.Recycle()
-			}
 		}
 		weight += f.weight()
 		*f = frame{}

@@ -19,7 +19,7 @@ import (
 // Caller is the node as one connection sees it.
 type Caller struct {
 	// Handle serves a request and calls done once, with the request's id set. It never blocks.
-	// It gives up the response: the memory of a page's rows, or of a get's version, is used again once it is sent.
+	// It gives up the response: the memory of a page's rows is used again once they are sent.
 	Handle func(req *pb.Request, done func(*pb.Response))
 	// Refused, if set, is told of a request that found no memory, or of its head. Its sender is told that it had no
 	// effect, so a copy of it that comes later must have none either. It never blocks.

@@ -34,7 +34,5 @@ func init() {
 		{name: "reads by round: ids repeat after a revert", unit: "TestRevertedNodeTakesNoResultOfItsForgottenRound", edits: []edit{
 			{"cluster/timekeep.newID", " ^ uint64(h.Clock.Now())", ""},
 		}},
-
-		{name: "gets: the cache is given a version that is used again", edits: []edit{{"kv/replica.get", "slices.Clip(versions)", "slices.Grow(versions, 0)"}}},
 	}...)
 }

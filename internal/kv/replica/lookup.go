@@ -241,7 +241,7 @@ func countAdds(t *pb.Txn) (n int) {
 func (ls *lookups) newest(key []byte) (*pb.Version, error) {
 	v, _, err := ls.r.lead.pending(key)
 	if v == nil && err == nil {
-		if v = ls.r.cached(key, nil); v == nil {
+		if v = ls.r.cached(key); v == nil {
 			err = eval.ErrNotInMemory
 		}
 	}

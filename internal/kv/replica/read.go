@@ -2,7 +2,6 @@ package replica
 
 import (
 	"math"
-	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -173,23 +172,29 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 }
 
 func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answered bool) {
-	response, first := pb.NewGetResponse(at)
-	result := response.GetGet()
-	versions, missed, size := result.Versions, false, 0
+	// One allocation serves the usual single key.
+	out := &struct {
+		response pb.Response
+		oneof    pb.Response_Get
+		result   pb.GetResult
+		versions [1]*pb.Version
+	}{}
+	out.response.Result, out.oneof.Get, out.result.At = &out.oneof, &out.result, at
+	versions, missed, size := out.versions[:0], false, 0
 	for _, key := range keys {
 		var v *pb.Version
 		if size <= smallAnswer { // each is a copy
-			v, first = r.cached(key, first), nil
+			v = r.cached(key)
 		}
 		if size += len(v.GetValue()); v == nil || v.At > at {
 			v, missed = nil, true
 		}
 		versions = append(versions, v)
 	}
-	if result.Versions = versions; !missed {
-		return q.reply(response)
+	out.result.Versions = versions
+	if !missed {
+		return q.reply(&out.response)
 	}
-	result.Versions = slices.Clip(versions) // the cache is given them later
 
 	env, epoch, ticket := r.env, uint64(0), r.env.Cache.Ticket()
 	if current {
@@ -217,16 +222,16 @@ func (r *Replica) get(q *Request, keys [][]byte, at int64, current bool) (answer
 				return nil, err
 			}
 		}
-		return response, nil
+		return &out.response, nil
 	})
 }
 
-// cached returns a key's newest version if the leader has it in memory. room is as for Cache.GetInto.
-func (r *Replica) cached(key []byte, room *pb.Version) *pb.Version {
+// cached returns a key's newest version if the leader has it in memory.
+func (r *Replica) cached(key []byte) *pb.Version {
 	if r.lead == nil {
 		return nil
 	}
-	v := r.env.Cache.GetInto(room, r.lead.cacheEpoch, key)
+	v := r.env.Cache.Get(r.lead.cacheEpoch, key)
 	if v != nil && !v.Exists && len(v.Value) == 0 && v.At <= r.thresholds().OfKey(key) {
 		return &pb.Version{}
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"syscall"
 	"testing"
 
@@ -49,38 +48,5 @@ func TestGetThatIsRefusedForMemoryCopiesNoValue(t *testing.T) {
 	})
 	if copies := took.Allocated / keys.MaxValue; copies > gets/4 {
 		t.Errorf("%d refused gets allocated room for %d copies of the value", gets, copies)
-	}
-}
-
-func TestCachedGetsShareTheirAnswersMemory(t *testing.T) {
-	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
-	var value []byte
-	done := func(response *pb.Response) {
-		for _, v := range response.GetGet().GetVersions() {
-			value = append(value[:0], v.Value...)
-		}
-		response.Recycle()
-	}
-	submit := func(request *pb.Request) {
-		h.replicas[0].Submit(NewRequest(request, 2*h.mono, done))
-		h.turn()
-		h.sync()
-	}
-	long, now := bytes.Repeat([]byte("v"), 8<<10), h.env.Clock.Stamp()
-	puts := []*pb.Write{{Kind: pb.Write_PUT, Key: []byte("long"), Value: long}, {Kind: pb.Write_PUT, Key: []byte("short"), Value: []byte("s")}}
-	submit(&pb.Request{Op: &pb.Request_Txn{Txn: &pb.Txn{Client: 1, Sequence: 1, Start: now, Sent: now, Then: puts}}})
-
-	const gets = 200
-	took := allocs.Of(func() {
-		for i := range gets {
-			put := puts[i%2]
-			if submit(&pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{put.Key}}}}); !bytes.Equal(value, put.Value) {
-				t.Fatalf("%s has %.20q", put.Key, value)
-			}
-		}
-	})
-	// Under the race detector a pool drops a quarter of what it is given.
-	if copies := took.Allocated / len(long); copies > gets/2*9/10 {
-		t.Errorf("%d gets of the long value allocated room for %d copies of it", gets/2, copies)
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -84,26 +83,16 @@ func (s *Store) Budget() *budget.Budget { return s.budget }
 // timedRequest is a request whose answer is recorded on its way to done.
 type timedRequest struct {
 	replica.Request
-	stripe    *stripe
 	arrived   time.Duration
 	operation int
 	done      func(*pb.Response)
-	// post is the request's first Done.
-	post func(*pb.Response)
 }
 
-// spareRequests are gets that have been answered. Fresh memory for each is never in the processor's cache.
-var spareRequests sync.Pool
-
 func (s *stripe) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
-	q, ok := spareRequests.Get().(*timedRequest)
-	if !ok {
-		q = new(timedRequest)
-		q.post = func(response *pb.Response) { q.stripe.post(answer{q, response}) }
-	}
-	q.stripe, q.arrived, q.operation, q.done = s, s.rt.Mono(), operationOf(req), done
-	q.Guard.Request, q.Done = req, q.post
+	q := &timedRequest{arrived: s.rt.Mono(), operation: operationOf(req), done: done}
+	q.Guard.Request = req
 	q.Timeline.Enter(timeline.Queue, q.arrived)
+	q.Done = func(response *pb.Response) { s.post(answer{q, response}) }
 	return &q.Request
 }
 
@@ -112,11 +101,7 @@ func (res *resources) finish(q *timedRequest, response *pb.Response) {
 	if res.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
 		res.timings.noteStages(q.Timeline, now)
 	}
-	spare := q.EndsWithItsAnswer()
-	if q.done(response); spare {
-		*q = timedRequest{post: q.post}
-		spareRequests.Put(q)
-	}
+	q.done(response)
 }
 
 func (t *timings) noteStages(line timeline.Timeline, now time.Duration) {

@@ -76,15 +76,12 @@ func (c *shard) entry(position int) entry {
 }
 
 // Get returns a copy of the key's version, or nil if it is not held.
-func (c *Cache) Get(epoch uint64, key []byte) *pb.Version { return c.GetInto(nil, epoch, key) }
-
-// GetInto is Get, but the copy replaces room, and uses its memory, unless that is nil.
-func (c *Cache) GetInto(room *pb.Version, epoch uint64, key []byte) *pb.Version {
+func (c *Cache) Get(epoch uint64, key []byte) *pb.Version {
 	h := hash(epoch, key)
-	return c.shardOf(h).get(room, h, epoch, key)
+	return c.shardOf(h).get(h, epoch, key)
 }
 
-func (c *shard) get(room *pb.Version, h, epoch uint64, key []byte) *pb.Version {
+func (c *shard) get(h, epoch uint64, key []byte) *pb.Version {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	position, ok := c.index.get(h)
@@ -96,7 +93,7 @@ func (c *shard) get(room *pb.Version, h, epoch uint64, key []byte) *pb.Version {
 		return nil
 	}
 	e[flagsAt] |= flagRead
-	return e.version(room)
+	return e.version()
 }
 
 // Put records a write. If the version is too large to hold, the key is forgotten instead.

@@ -75,29 +75,21 @@ func (e entry) fill(epoch uint64, key []byte, v *pb.Version) {
 	}
 }
 
-func (e entry) version(v *pb.Version) *pb.Version {
+func (e entry) version() *pb.Version {
 	rest := e[headerBytes+e.number(keyLenAt):]
 	field := func(lenAt int) (f []byte) {
 		f, rest = rest[:e.number(lenAt)], rest[e.number(lenAt):]
 		return f
 	}
-	if v == nil {
-		v = newVersion(e.number(valueLenAt))
-	}
-	*v = pb.Version{Tag: text(field(tagLenAt), v.Tag), User: text(field(userLenAt), v.User), Value: append(v.Value[:0], field(valueLenAt)...)}
+	v := newVersion(e.number(valueLenAt))
 	v.At, v.Exists, v.Added = int64(binary.LittleEndian.Uint64(e[stampAt:])), e[flagsAt]&flagExists != 0, e[flagsAt]&flagAdded != 0
+	v.Tag = string(field(tagLenAt))
+	v.User = string(field(userLenAt))
+	v.Value = append(v.Value, field(valueLenAt)...)
 	if v.Added {
 		v.Amount = int64(binary.LittleEndian.Uint64(rest))
 	}
 	return v
-}
-
-// text returns b as a string, which is likely to be one that exists already.
-func text(b []byte, likely string) string {
-	if string(b) == likely {
-		return likely
-	}
-	return string(b)
 }
 
 // newVersion gives a value as short as a number its room in the same allocation.

@@ -144,7 +144,6 @@ func (c *call) serve(receiver *Endpoint, data []byte) {
 			return
 		}
 		data, delay, lost := receiver.network.launch(receiver.address, c.from.address, resp)
-		resp.Recycle() // as a connection does
 		if c.broken = c.broken || lost || receiver != c.to; c.broken {
 			return
 		}
