@@ -16,7 +16,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/descriptors"
 	"github.com/ebbkv/ebb/internal/serve/etcdapi"
 	"github.com/ebbkv/ebb/internal/transport"
-	"github.com/ebbkv/ebb/internal/transport/socket"
 )
 
 const (
@@ -80,7 +79,7 @@ func (p *port) warn(message string, args ...any) {
 }
 
 func (p *port) sort(tcp *net.TCPConn, seat *seat) {
-	raw := p.stalls.accept(&seatedConn{socket.Quiet(tcp), seat})
+	raw := p.stalls.accept(&seatedConn{tcp, seat})
 	_ = raw.SetDeadline(time.Now().Add(greetTimeout))
 	conn, err := peek(raw)
 	if err == nil && (conn.head[0] == tlsHandshakeRecord || string(conn.head) == transport.LockstepPreface) {
