@@ -20,8 +20,6 @@ type Loop interface {
 	Wake()
 	// WakeOn reports whether a turn will now follow each raising of one of the kernel's event counters, until that is closed.
 	WakeOn(event int) bool
-	// Share has a task run soon, perhaps beside the turn. The task must not block.
-	Share(task func())
 	// Each, called in a turn or before Run, runs part(0) to part(n-1) and returns once all have ended. They begin in that order,
 	// on as many cores as are free and worth waking.
 	Each(n int, part func(i int))
@@ -57,7 +55,6 @@ func (taskLoop) WakeOn(int) bool { return false }
 
 func (l taskLoop) Each(n int, part func(int)) { Parallel(l.rt, n, n, part) }
 
-func (taskLoop) Share(task func())      { task() }
 func (taskLoop) Align(time.Duration)    {}
 func (taskLoop) Beat() time.Duration    { return 0 }
 func (taskLoop) Backlog() time.Duration { return 0 }

@@ -40,8 +40,7 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 		}
 	}
 	if task == nil {
-		st := s.loop.likelyStripe(req)
-		st.enqueue(st.timed(req, done))
+		s.loop.likelyStripe(req).enqueue(s.timed(req, done))
 		return
 	}
 	// Only the loop starts tasks, so that none starts after Close has waited for them all.

@@ -71,9 +71,6 @@ func (s *Store) ail(w watch, is *ailment) {
 	case is == nil || was != nil && was.retreat == is.retreat:
 	case is.retreat == standAside:
 		s.cfg.Logger.Error("the node stands aside until it has recovered", "why", is.why)
-		for _, st := range s.loop.stripes {
-			st.rescueAnswers()
-		}
 		for _, in := range s.loop.inboxes() {
 			for _, q := range in.takeRequests() {
 				q.Done(s.notServing())

@@ -27,7 +27,7 @@ import (
 // maxStripes is twice the cores that one turn can keep busy.
 const maxStripes = 64
 
-// stripe is some of a loop's replicas, and all that a turn does with them. Other tasks reach it only through its inbox, outbox and committer.
+// stripe is some of a loop's replicas, and all that a turn does with them. Other tasks reach it only through its inbox and committer.
 type stripe struct {
 	*resources
 	loop *loop
@@ -54,13 +54,11 @@ type stripe struct {
 	unconfirmed uint64
 	traffic     traffic
 
-	outbox      outbox
 	syncWaiters syncWaiters
 	committer   committer
 	lag         lag
-	// cost is how long its part of a turn usually takes, and foremost says that this is more than a core's share.
-	cost     time.Duration
-	foremost bool
+	// cost is how long its part of a turn usually takes.
+	cost time.Duration
 	// waitingSince grows with the turn since which it has had Raft work left over.
 	waitingSince uint64
 }
@@ -116,7 +114,6 @@ func (s *stripe) hasWork() bool {
 
 // work is the stripe's part of a turn.
 func (s *stripe) work() {
-	s.collectAnswers()
 	s.hearParcels()
 	for _, call := range s.mail.calls {
 		call()
@@ -126,8 +123,6 @@ func (s *stripe) work() {
 		s.unconfirmed = s.env.Order.SendConfirmed()
 	}
 	s.env.Order.ServeOrdered()
-	s.sendAnswers()
-	s.collectAnswers()
 	s.syncWaiters.release(s.loop.synced)
 	for _, q := range s.mail.requests {
 		q.Deadline = s.loop.now() + patience(q.Request)
@@ -141,7 +136,6 @@ func (s *stripe) work() {
 	s.mail.empty()
 	s.tick()
 	s.advance()
-	s.sendAnswers()
 	if len(s.loop.working) > 1 { // a wait for the engine would hold up only this core, and at the end of the turn all
 		s.commitSoon()
 	}
@@ -186,7 +180,6 @@ func (l *loop) runStripes(work func(*stripe)) {
 // Then come the slowest, so that the cores finish together.
 func (l *loop) chooseStripes() {
 	l.working = l.working[:0]
-	var total time.Duration
 	for _, s := range l.stripes {
 		if !s.hasWork() {
 			continue
@@ -194,10 +187,7 @@ func (l *loop) chooseStripes() {
 		if l.cfg.Simulated && len(l.stripes) > 1 { // where one runs after another, in any order that cores might give them
 			s.cost = time.Duration(l.rt.Uint64() >> 40)
 		}
-		l.working, total = append(l.working, s), total+s.cost
-	}
-	for _, s := range l.working {
-		s.foremost = s.cost*time.Duration(l.cores()) >= total
+		l.working = append(l.working, s)
 	}
 	slices.SortFunc(l.working, func(a, b *stripe) int {
 		return cmp.Or(cmp.Compare(a.waitingSince, b.waitingSince), cmp.Compare(b.cost, a.cost))

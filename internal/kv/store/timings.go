@@ -80,28 +80,19 @@ func (s *Store) Timings() []prometheus.Collector {
 // Budget returns what background work and long reads spend from.
 func (s *Store) Budget() *budget.Budget { return s.budget }
 
-// timedRequest is a request whose answer is recorded on its way to done.
-type timedRequest struct {
-	replica.Request
-	arrived   time.Duration
-	operation int
-	done      func(*pb.Response)
-}
-
-func (s *stripe) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
-	q := &timedRequest{arrived: s.rt.Mono(), operation: operationOf(req), done: done}
+// timed returns a request whose answer is recorded on its way to done.
+func (res *resources) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
+	q, arrived, took := new(replica.Request), res.rt.Mono(), res.timings.requests[operationOf(req)]
 	q.Guard.Request = req
-	q.Timeline.Enter(timeline.Queue, q.arrived)
-	q.Done = func(response *pb.Response) { s.post(answer{q, response}) }
-	return &q.Request
-}
-
-func (res *resources) finish(q *timedRequest, response *pb.Response) {
-	now := res.rt.Mono()
-	if res.timings.requests[q.operation].Observe((now - q.arrived).Seconds()); now-q.arrived >= slowRequest {
-		res.timings.noteStages(q.Timeline, now)
+	q.Timeline.Enter(timeline.Queue, arrived)
+	q.Done = func(response *pb.Response) {
+		now := res.rt.Mono()
+		if took.Observe((now - arrived).Seconds()); now-arrived >= slowRequest {
+			res.timings.noteStages(q.Timeline, now)
+		}
+		done(response)
 	}
-	q.done(response)
+	return q
 }
 
 func (t *timings) noteStages(line timeline.Timeline, now time.Duration) {

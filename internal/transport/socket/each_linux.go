@@ -46,7 +46,7 @@ func (p *Poller) Each(n int, part func(int)) {
 
 // meanwhile returns a queue to serve while others finish the turn's last parts, or nil.
 func (w *worker) meanwhile() *queue {
-	for _, q := range [...]*queue{&w.urgentWrites, &w.urgentReads, &w.shared, &w.clientWrites, &w.clientReads} {
+	for _, q := range [...]*queue{&w.urgentWrites, &w.urgentReads, &w.clientWrites, &w.clientReads} {
 		if q.len() > 0 {
 			return q
 		}

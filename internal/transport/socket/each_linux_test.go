@@ -73,7 +73,9 @@ func TestWorkIsDoneWhileEveryPartHangs(t *testing.T) {
 	turns(t, p, 20, func() {
 		turn++
 		served := make(chan struct{})
-		share := sync.OnceFunc(func() { time.AfterFunc(10*time.Millisecond, func() { p.Share(func() { close(served) }) }) })
+		share := sync.OnceFunc(func() {
+			time.AfterFunc(10*time.Millisecond, func() { p.join(&p.urgentWrites, task(func() { close(served) })) })
+		})
 		p.Each(16, func(int) {
 			if time.Sleep(time.Millisecond); turn == 20 { // by when the poller knows that parts are worth sharing
 				share()
@@ -81,4 +83,12 @@ func TestWorkIsDoneWhileEveryPartHangs(t *testing.T) {
 			}
 		})
 	})
+}
+
+// task is a chore of no connection.
+type task func()
+
+func (f task) do(*worker) (overlaps bool) {
+	f()
+	return false
 }

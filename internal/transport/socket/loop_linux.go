@@ -128,16 +128,6 @@ func (p *Poller) WakeOn(event int) bool {
 // Backlog implements [sched.Loop]. Only a turn's holder sets or reads the value.
 func (p *Poller) Backlog() time.Duration { return p.loop.backlog }
 
-// Share implements [sched.Loop].
-func (p *Poller) Share(f func()) { p.join(&p.shared, task(f)) }
-
-type task func()
-
-func (f task) do(*worker) (overlaps bool) {
-	f()
-	return false
-}
-
 func (w *worker) turn() {
 	r, began := &w.loop, w.now()
 	w.staff()

@@ -40,10 +40,8 @@ type Poller struct {
 	conns  map[int32]*polled
 	// A connection with more to do than one go allows joins the urgent queue, so that the clients' queues run dry.
 	urgentReads, urgentWrites, clientReads, clientWrites queue
-	// shared are the tasks that turns have left to others.
-	shared queue
-	loop   role
-	beat   beat
+	loop                                                 role
+	beat                                                 beat
 	// active and idle count workers. watched says that a worker waits for events.
 	active, idle int
 	watched      bool
@@ -122,7 +120,7 @@ func (p *Poller) now() time.Duration { return time.Since(p.opened) }
 
 // workWaiting returns how long the waiting work is likely to take. It is 0 only if there is none.
 func (p *Poller) workWaiting() time.Duration {
-	return p.urgentReads.work() + p.urgentWrites.work() + p.clientReads.work() + p.clientWrites.work() + p.shared.work() + p.loopWork()
+	return p.urgentReads.work() + p.urgentWrites.work() + p.clientReads.work() + p.clientWrites.work() + p.loopWork()
 }
 
 // join queues a chore.

@@ -2,7 +2,7 @@ package socket
 
 import "time"
 
-// chore is a read or a write of one connection, or a task. It reports whether it has read a client's request while another was unanswered.
+// chore is a read or a write of one connection. It reports whether it has read a client's request while another was unanswered.
 type chore interface{ do(*worker) (overlaps bool) }
 
 // queue is waiting chores of one kind.

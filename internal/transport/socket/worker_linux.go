@@ -75,7 +75,6 @@ func (w *worker) cycle() {
 		w.turn()
 	}
 	w.catchUp(&w.urgentWrites)
-	w.catchUp(&w.shared)
 	w.catchUp(&w.clientWrites)
 }
 

@@ -13,20 +13,14 @@ func TestNodeThatStandsAsideAnswersThoughItsTurnHangs(t *testing.T) {
 	s := newStore(Config{Runtime: sched.Real, Stripes: 1, Logger: slog.New(slog.DiscardHandler)})
 	defer s.cancel()
 	s.loop.setInboxes(true, false)
-	st := s.loop.stripes[0]
 	req, answered := &pb.Request{Op: &pb.Request_Get{}}, 0
 	done := func(*pb.Response) { answered++ }
 
-	st.collectAnswers()
-	st.timed(req, done).Done(new(pb.Response))
 	s.Submit(req, done)
-	if s.ail(hungDisk, &ailment{retreat: standAside, why: "has a hung disk"}); answered != 2 {
-		t.Errorf("%d of the two earlier requests were answered", answered)
+	if s.ail(hungDisk, &ailment{retreat: standAside, why: "has a hung disk"}); answered != 1 {
+		t.Error("an earlier request was not answered")
 	}
-	if s.Submit(req, done); answered != 3 {
+	if s.Submit(req, done); answered != 2 {
 		t.Error("a later request was not refused")
-	}
-	if st.sendAnswers(); answered != 3 {
-		t.Errorf("three requests had %d answers", answered)
 	}
 }
