@@ -83,7 +83,7 @@ func (s *Store) Budget() *budget.Budget { return s.budget }
 // timed returns a request whose answer is recorded on its way to done.
 func (res *resources) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
 	q, arrived, took := new(replica.Request), res.rt.Mono(), res.timings.requests[operationOf(req)]
-	q.Guard.Request = req
+	q.Request = req
 	q.Timeline.Enter(timeline.Queue, arrived)
 	q.Done = func(response *pb.Response) {
 		now := res.rt.Mono()

@@ -68,3 +68,8 @@ func slowNode(harm func(*Cluster, int) func() error) func(*lane, []int, func() e
 		return errors.Join(serve(), mend())
 	}
 }
+
+// HangDisk holds up every write to a node's volume until mend is called.
+func (c *Cluster) HangDisk(node int) (mend func() error, _ error) {
+	return c.volume(node).resume, c.volume(node).stall()
+}
