@@ -231,6 +231,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 - [stragglers](stragglers.md): Asking other replicas for the last pages, and why starved nodes cannot all lead nothing.
 - [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes after 0.4.0 cost in speed, availability and formats.
+- [one-turn](one-turn.md): Where a request's time goes, a sync that the turn starts, and why a direct write to the log gains nothing.
 - [cost-on-twelve-nodes](cost-on-twelve-nodes.md): Why twelve nodes cost more in 0.5.0 than in 0.4.0, and what would win it back.
 - [cost-of-the-features](cost-of-the-features.md): What timekeepers and the features of 0.4.0 cost ordinary requests.
 - [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.

@@ -1,5 +1,7 @@
 # Gets in memory that is used again, and code in huge pages
 
+The reuse has since been [measured closely, and deleted](one-turn.md#each-change-alone).
+
 ## The problem
 
 At the customer's rate a node wakes on a beat, runs a little of much code, and sleeps. Whatever it touches is cold. A get of one cached key made eight allocations of about 1,500 bytes in all, beside its value.
