@@ -23,8 +23,8 @@ type Desk struct {
 	Rand         *rand.Rand
 	// Reason is given for every repair.
 	Reason string
-	// Compared counts the lookups that have agreed with a scan, and Followed those among them that found rows and scanned none.
-	Compared, Followed int
+	// Compared counts the lookups that have agreed with a scan.
+	Compared int
 
 	// times are those of some writes.
 	times   []client.Timestamp
@@ -138,12 +138,14 @@ func (d *Desk) Compare(ctx context.Context, c *client.Client) (err error) {
 	}
 	var got, want []Row
 	var found *client.Found
+	var erased []client.Span
 	for more := true; more; {
 		found = client.IndexesOf(c).Lookup(ctx, d.Name, opts)
 		page, err := found.Collect()
 		if err != nil {
 			return err
 		}
+		erased = append(erased, found.Erased()...)
 		for _, row := range page {
 			got, opts.After = append(got, rowOf(row.Row)), row.Cursor()
 		}
@@ -158,16 +160,18 @@ func (d *Desk) Compare(ctx context.Context, c *client.Client) (err error) {
 		}
 		want = append(want, rowOf(row))
 	}
-	if Sort(want, q.Reverse); len(scan.Erased()) > 0 && len(found.Erased()) == 0 || len(found.Erased()) > 0 && (opts.Limit > 0 || len(scan.Erased()) == 0) {
-		return nil // an erasure may have come in between
+	// An erasure of one key may come between any two pages. Whichever read has left the key out must say so.
+	erased = append(erased, scan.Erased()...)
+	isErased := func(r Row) bool {
+		return slices.ContainsFunc(erased, func(s client.Span) bool { return string(s.Start) == r.Key })
 	}
-	if !slices.Equal(got, want) || opts.Limit == 0 && found.Unjudged().Count != scan.Unjudged().Count {
-		return fmt.Errorf("%w: %.300s over %q as of %d (previewed: %v, limit %d) gives\n%.60v with %d unjudged, and the scan\n%.60v with %d",
+	got, want = slices.DeleteFunc(got, isErased), slices.DeleteFunc(want, isErased)
+	apart := max(found.Unjudged().Count, scan.Unjudged().Count) - min(found.Unjudged().Count, scan.Unjudged().Count)
+	if Sort(want, q.Reverse); !slices.Equal(got, want) || opts.Limit == 0 && apart > uint64(min(len(erased), 1)) {
+		return fmt.Errorf("%w: %.300s over %q as of %d (previewed: %v, limit %d) gives\n%v with %d unjudged, and the scan\n%v with %d",
 			ErrMismatch, Filter(q), opts.Spans, opts.At, opts.AfterRewind != nil, opts.Limit, got, found.Unjudged().Count, want, scan.Unjudged().Count)
 	}
-	if d.Compared++; len(got) > 0 && found.Scanned() == 0 {
-		d.Followed++
-	}
+	d.Compared++
 	return nil
 }
 

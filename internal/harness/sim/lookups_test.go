@@ -69,18 +69,25 @@ func TestLookupsEqualScansInStorms(t *testing.T) {
 			}
 			return err
 		})
-		for tries, before := 0, d.Followed; d.Followed < before+10; tries++ {
+		// Until its stale postings have been tidied, a lookup may find a scan quicker.
+		for _, status := range []string{"open", "paid", "void"} {
+			o.must("a lookup that scans nothing", func(ctx context.Context, c *client.Client) error {
+				found := client.IndexesOf(c).Lookup(ctx, d.Name, client.LookupOptions{Equal: []any{status}})
+				_, err := found.Collect()
+				if err == nil && found.Scanned() > 0 {
+					err = fmt.Errorf("it has scanned %d rows", found.Scanned())
+				}
+				return err
+			})
+		}
+		for before := d.Compared; d.Compared < before+30; {
 			o.must("a lookup", func(ctx context.Context, c *client.Client) error {
-				err := errors.Join(d.Write(ctx, c), d.Compare(ctx, c))
+				err := d.Compare(ctx, c)
 				if errors.Is(err, lookups.ErrMismatch) {
 					o.fail("wrong answer", "%v", err)
 				}
 				return err
 			})
-			if tries == 500 {
-				o.fail("index", "of %d lookups in a ready index, only %d did without a scan", tries, d.Followed-before)
-				return
-			}
 		}
 	})
 }

@@ -104,6 +104,19 @@ func TestWriteDuringTidyingKeepsItsPosting(t *testing.T) {
 	f.wantPostings(30, "aa")
 }
 
+func TestTidyingSparesOnlyWhatAFixHasStaged(t *testing.T) {
+	f := newFixture(t)
+	f.buildPostings(keys.All())
+	for at, s := range []string{"draft", "open", "paid"} {
+		f.put("a", int64(10*at+10), status(s), "")
+	}
+	staged := AppendStaged(nil, []byte("a"), &Stored{Exists: true, Value: []byte(status("open"))})
+	f.commit(func(b *Batch) { b.Stage(&pb.StagedFix{Job: 1, Span: keys.All()}, staged, nil) })
+	f.wantPostings(30, "aaa")
+	f.must(f.engine.postings.Tidy(func() {}))
+	f.wantPostings(30, "aa")
+}
+
 func TestSplitKeepsPostingsUntilEachHalfHasItsOwn(t *testing.T) {
 	f := newFixture(t)
 	f.put("a", 10, status("open"), "")

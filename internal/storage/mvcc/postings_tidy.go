@@ -102,24 +102,27 @@ func (p *Postings) staleSince(some []stalePosting, yield func()) (untils []int64
 	if err != nil {
 		return nil, err
 	}
-	var newest poster
+	var version poster
 	for _, s := range some {
 		yield()
-		var until int64
-		switch {
-		case it.SeekPrefixGE(appendPrefix(nil, regionStaged, s.key)): // a fix may yet bring the tuple back
-		case it.Error() == nil && it.SeekPrefixGE(appendPrefix(nil, regionUser, s.key)):
-			_, until, _ = splitVersion(it.Key())
-			var exists bool
-			if exists, err = newest.load(s.key, it.Value()); exists {
-				newest.row.EachTuple(s.segment.family.columns, func(tuple []byte) {
-					if bytes.Equal(tuple, s.tuple) {
-						until = 0
-					}
-				})
+		hasTuple := func() (has bool) {
+			exists, malformed := version.load(s.key, it.Value())
+			if err = errors.Join(err, malformed); exists {
+				version.row.EachTuple(s.segment.family.columns, func(tuple []byte) { has = has || bytes.Equal(tuple, s.tuple) })
 			}
-		default: // all its versions have been collected
-			until = 1
+			return has
+		}
+		until := int64(1) // if all the key's versions have been collected
+		if it.SeekPrefixGE(appendPrefix(nil, regionUser, s.key)) {
+			if _, until, _ = splitVersion(it.Key()); hasTuple() {
+				until = 0
+			}
+		}
+		err = errors.Join(err, it.Error())
+		for staged := it.SeekPrefixGE(appendPrefix(nil, regionStaged, s.key)); staged; staged = it.Next() {
+			if hasTuple() { // a fix may yet bring it back
+				until = 0
+			}
 		}
 		if err = errors.Join(err, it.Error()); err != nil {
 			return nil, errors.Join(err, it.Close())

@@ -150,7 +150,8 @@ func (l *lookup) follow(segment *mvcc.Segment, allowed int, last bool) (answered
 		if placed, doubt := l.place(p.Key, v); placed && bytes.Equal(l.position, p.Position) {
 			reached = append(reached[:0], l.position...)
 			l.take(len(p.Key), v, at, doubt)
-		} else if wasted += 1 + readWork + len(v.Value)>>10; !placed || doubt == nil {
+		} else {
+			wasted += 1 + readWork + len(v.Value)>>10
 			segment.Stale(p)
 		}
 		return l.err == nil

@@ -129,7 +129,7 @@ func (x *indexed) compare() error {
 			slices.SortFunc(got, func(a, b lookups.Row) int { return cmp.Compare(a.Key, b.Key) })
 		}
 		if err = all.err; !slices.Equal(got, want) || all.unjudged != page.Unjudged.GetCount() {
-			err = fmt.Errorf("%.400v over %v as of %d gives\n%.60v with %d unjudged, and a scan\n%.60v with %v", q, spans, at, got, all.unjudged, want, page.Unjudged)
+			err = fmt.Errorf("%.400v over %v as of %d gives\n%v with %d unjudged, and a scan\n%v with %v", q, spans, at, got, all.unjudged, want, page.Unjudged)
 		}
 		followed := len(got) > 0 && all.scanned == 0
 		for name, happened := range map[string]bool{
