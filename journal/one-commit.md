@@ -40,6 +40,7 @@ Turning away was needed only because the clearing group never waited, and so sta
 | The time that a holder of locks may wait follows the time that locks take | Worse over slow hops in three cases of four |
 | Any warm key that is found taken is contended | Best where 50 keys are each written 12 times a second. But among 300 that are half as busy, 138 calls failed where none had, and 4,353 on real processes. |
 | That, with no limit on the size of a clearing group | 81 failed. The group takes as long as its slowest range, and holds every key all the time. |
+| Without the clearing queue's renewal of its keys; without commits going first in a range's queue | 5% fewer among 100 accounts; 18% fewer beside updates. Both stay. |
 | Members that find their home taken are cleared too | No gain, and a p99 of 130 ms for 100 among 100,000 accounts |
 
 ## Updates that add to a hot key

@@ -28,6 +28,10 @@ func init() {
 			{"kv/replica.pending", "for j := len(sets) - 1; j >= 0; j-- {", "for j := range sets {"},
 		}},
 
+		{name: "distant zones: locks and decisions wait for the batch", unit: "TestDistantZonesHurryTransfers", unitIn: "harness/sim", takesPeers: true, edits: []edit{
+			{"kv/replica.isUrgent", "1500*time.Microsecond", "time.Hour"},
+		}},
+
 		// Atomicity.
 		{name: "a group's member passes a lock", edits: []edit{
 			{"kv/commit.screen", `if !p.conflicts.Obstructed(m, a) {`, "if true {"},

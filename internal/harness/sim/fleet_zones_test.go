@@ -22,12 +22,29 @@ func (f *fleet) spreadZones(withClients []*machine) {
 	}
 }
 
+// A transfer has two rounds of replication, and a put one. But only the put waits for a batch.
+func TestDistantZonesHurryTransfers(t *testing.T) {
+	t.Parallel()
+	inFleet(t, 6, 6, 0, func(f *fleet) {
+		f.spreadZones(f.machines)
+		m := f.offerBilling()
+		f.driver.Sleep(200 * time.Millisecond)
+		f.countMessages(m, 200*time.Millisecond)
+		put, transfer := percentile(m.puts, 50), percentile(m.transfers, 50)
+		if transfer > put*14/10 {
+			f.fail("scenario", "a transfer takes %v, and a put %v", transfer, put)
+		}
+		m.stop()
+	})
+}
+
+func percentile(times []time.Duration, percent int) time.Duration {
+	return slices.Sorted(slices.Values(times))[len(times)*percent/100].Round(100 * time.Microsecond)
+}
+
 // BenchmarkDistantZones times the billing mix at the customer's rate, with three zones and then with two. It counts no CPU.
 // Run it with -benchtime 1x -v -fleet-nodes N.
 func BenchmarkDistantZones(b *testing.B) {
-	at := func(times []time.Duration, percent int) time.Duration {
-		return slices.Sorted(slices.Values(times))[len(times)*percent/100].Round(100 * time.Microsecond)
-	}
 	for b.Loop() {
 		for _, dead := range []bool{false, true} {
 			inFleet(b, *fleetNodes, *fleetRanges, 0, func(f *fleet) {
@@ -42,7 +59,7 @@ func BenchmarkDistantZones(b *testing.B) {
 				f.driver.Sleep(200 * time.Millisecond)
 				counts := f.countMessages(m, 500*time.Millisecond)
 				b.Logf("%d nodes alive: p99 %v; p50 of a put %v, of %d transfers %v; %.2f messages a call, %.2f for replication", len(alive),
-					at(slices.Concat(m.gets, m.puts, m.transfers), 99), at(m.puts, 50), len(m.transfers), at(m.transfers, 50), counts["all"], counts["replication"])
+					percentile(slices.Concat(m.gets, m.puts, m.transfers), 99), percentile(m.puts, 50), len(m.transfers), percentile(m.transfers, 50), counts["all"], counts["replication"])
 				m.stop()
 			})
 		}
