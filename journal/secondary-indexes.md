@@ -52,10 +52,11 @@ Pebble has no call that starts a new manifest. So its limit is now 4 MiB, and a 
 
 So a lookup costs what gets of its rows do. Only an index that holds the rows could beat that.
 
-A posting costs about 2 µs to parse the row, 2 µs in the memtable, and the rest in flushes and compactions. That is small beside a lone put, and doubles a put in a batch, whose limit is the engine's own cost.
+A posting costs about 2 µs to parse the row, 2 µs in the memtable, and the rest in flushes and compactions. That should be small beside a lone put, and nearly doubles a put in a batch, whose limit is the engine's own cost.
 What stands in the way is one random insertion for each write. Posting late, in sorted runs, with the index of changes covering the tail, should approach the build's 3 µs. I did not build it.
 
 My first measure of lone puts ran those without the index just after dropping it, and they came out dearer: 395 to 490 µs against 292 to 396. I take that for the compactions which reclaimed the index, and the benchmark now measures them first.
+That form has run only on a crowded machine, where the ratio was 0.8 to 1.1 for lone puts and 0.8 to 1.0 in batches. So noise hid the effect, and lone puts have no figure yet.
 
 | Traffic that it handles badly | Result |
 |---|---|
@@ -69,4 +70,5 @@ Only the replica that is asked tidies. So a new leader may begin with the slow f
 ## Wrong guesses
 
 - I started the building task on every node. One more task changed every seed's schedule, and tipped a test of a distant node. A node now starts it with its first index.
-- A build's batches had 4,096 postings. Pebble makes batches visible in order, so each could hold up the node's own for several milliseconds. They now have 256.
+- A build's batches had 4,096 postings. Pebble makes batches visible in order, so each could hold up the node's own for several milliseconds. They now have 256. The figures are from before that change, and its gain has not been measured.
+- Tidying first passed over any key with a staged version. In the simulator such postings stayed stale for as long as the test waited, so it now reads what was staged.
