@@ -22,7 +22,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -39,8 +38,6 @@ type Env struct {
 	// Erased returns the erased keys that the node has heard of.
 	Erased  func() []*pb.Span
 	Backups func() Backups
-	// Budget, if set, returns the node's.
-	Budget func() *budget.Budget
 	// Policy returns the latest that the node has heard, or nil.
 	Policy func() *pb.Policy
 	// Memory is what the node's plans may take. Charge adds to what they have taken, and reports whether that fits.
@@ -53,27 +50,6 @@ type Env struct {
 	working atomic.Int32
 	drafts  draftCache
 	pages   pageCache
-}
-
-// pacer has solving give way to requests, as the reading before it does. The zero pacer never waits.
-type pacer struct {
-	work  *budget.Work
-	items int
-}
-
-// pace begins some solving that waits for nothing else, and during which no mutex is held.
-func (e *Env) pace(fenced bool) pacer {
-	if e.Budget == nil || fenced {
-		return pacer{}
-	}
-	return pacer{work: e.Budget().Begin(budget.Repair)}
-}
-
-// step follows each key or transaction.
-func (p *pacer) step() {
-	if p.items++; p.items%128 == 0 {
-		p.work.Step()
-	}
 }
 
 // Limits size the pieces of the work.

@@ -103,7 +103,6 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 		return nil, err
 	}
 	l.apart -= across.tangledBytes
-	across.pacer = p.pace(false)
 	across.solve(p.needsWhole())
 	var unstaged []unstagedGroup
 	stale := across.settle(p.Limits, func(g *group) {

@@ -11,7 +11,6 @@ import (
 // solver follows the rule across the transactions of some keys. It does no I/O.
 type solver struct {
 	*table
-	pacer
 	account *pb.FixAccount
 	// exceptions has the transactions that stay although some write of theirs is free, in no order.
 	exceptions keys.TransactionSet
@@ -105,7 +104,7 @@ func (s *solver) tangle(k *pb.FixKey, key recordRef) {
 }
 
 // split divides the keys of a part into those that can be solved by themselves, and those that lead to a transaction with writes elsewhere.
-func split(part []*pb.FixKey, pace pacer) (closed, open []*pb.FixKey) {
+func split(part []*pb.FixKey) (closed, open []*pb.FixKey) {
 	type counted struct {
 		seen, count uint32
 		keys        []int
@@ -116,7 +115,6 @@ func split(part []*pb.FixKey, pace pacer) (closed, open []*pb.FixKey) {
 			continue
 		}
 		for _, c := range k.Claims {
-			pace.step()
 			t := txns[c.Transaction]
 			if t == nil {
 				t = &counted{count: c.Count}
@@ -184,7 +182,6 @@ func (s *solver) solve(needsWhole bool) {
 	s.graph.Solve()
 	s.others, s.staleKeys = map[txnRef][]txnRef{}, map[recordRef]bool{}
 	for n := range s.len() {
-		s.step()
 		r := s.row(n)
 		switch reason := r.reason(needsWhole); {
 		case !r.isOpen():
@@ -228,7 +225,7 @@ func (s *solver) stay(r *txnRow, reason pb.FixReason) {
 func (s *solver) settle(limits Limits, goes func(*group)) (stale []*pb.FixGroup) {
 	g := new(group)
 	decide := func() {
-		switch s.step(); {
+		switch {
 		case g.stale:
 			stale = append(stale, g.wire())
 		case g.tooLarge(limits):

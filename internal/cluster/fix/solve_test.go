@@ -28,7 +28,7 @@ func namesOf(read []*pb.FixKey) string {
 }
 
 func TestOpenKeysAreAllThatLeadOutOfThePart(t *testing.T) {
-	closed, open := split([]*pb.FixKey{keyWith("a", 1, 1), keyWith("b", 2, 2), keyWith("c", 2, 2), keyWith("d", 2, 3), keyWith("e", 2, 3, 4)}, pacer{})
+	closed, open := split([]*pb.FixKey{keyWith("a", 1, 1), keyWith("b", 2, 2), keyWith("c", 2, 2), keyWith("d", 2, 3), keyWith("e", 2, 3, 4)})
 	if namesOf(closed) != "a b c" || namesOf(open) != "d e" {
 		t.Errorf("closed: %s; open: %s", namesOf(closed), namesOf(open))
 	}

@@ -94,7 +94,7 @@ func (w *worker) readSpans(ctx context.Context) error {
 		}
 		w.noteConcerned(page, covered)
 		spans, w.result.Account.Unchanged = rest, w.result.Account.Unchanged+page.FixUnchanged
-		closed, carried = split(append(carried, page.FixKeys...), w.pace(false))
+		closed, carried = split(append(carried, page.FixKeys...))
 		if stale := w.solve(closed, false); len(stale) > 0 {
 			err = w.replan(ctx, stale)
 		}
@@ -135,10 +135,9 @@ func hullOf(first, second *pb.Span) *pb.Span {
 
 // solve decides some keys that lead to no others, counts them, and stages the puts that go. It returns the groups that are stale.
 func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*pb.FixGroup) {
-	s := &solver{table: new(table), pacer: w.pace(w.Query.Fenced), account: w.result.Account, again: again, withValues: w.stager != nil}
+	s := &solver{table: new(table), account: w.result.Account, again: again, withValues: w.stager != nil}
 	for _, k := range closed {
 		s.add(k)
-		s.step()
 	}
 	s.solve(false)
 	if w.stager == nil {

@@ -24,7 +24,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/budget"
 	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -69,8 +68,6 @@ type Config struct {
 	MayLackErasures func() bool
 	// Backups is called only for a restore.
 	Backups func() fix.Backups
-	// Budget, if set, returns the node's.
-	Budget func() *budget.Budget
 	// Memory bounds the plans of selective rewinds and of previews, in bytes.
 	Memory int64
 	// Simulated gives plans repair.SmallLimits. ThinSlices is for tests of real nodes: see repair.Limits.Thinned.
@@ -113,7 +110,7 @@ func New(cfg Config) *Jobs {
 		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Limits: repair.NodeLimits,
 	}
 	j.fixes = &fix.Env{
-		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Backups: cfg.Backups, Budget: cfg.Budget, Erased: j.plans.Erased, Policy: cfg.Policy, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
+		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Backups: cfg.Backups, Erased: j.plans.Erased, Policy: cfg.Policy, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
 		Spawn: func(task func(context.Context)) { j.runner.Spawn(func() { task(j.ctx) }) },
 	}
 	if cfg.ThinSlices {
