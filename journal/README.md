@@ -22,6 +22,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 - [summaries](summaries.md): Passing over ranges that the bad writer never touched.
 - [gates](gates.md): A rewind that is armed in the log and fenced in memory.
 - [gateway](gateway.md): What a gateway is trusted with, why it does not route, and what its hop costs.
+- [fixes-at-full-size](fixes-at-full-size.md): Where a fix of three million spends its time, and how the transactions that cross ranges came to fit.
 - [drafts](drafts.md): One timestamp for a fix of any size, with every read as a condition: the model, and what building it changed.
 - [reading-a-preview](reading-a-preview.md): Reading the data as a repair would leave it, and committing that plan by its id.
 - [damage-that-spread](damage-that-spread.md): What a transaction records of its conditions, so that a repair can name those that relied on the damage.
