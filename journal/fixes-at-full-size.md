@@ -48,7 +48,8 @@ These are single runs of three nodes on a crowded machine, with 600,000 transact
 
 I first guessed only at the keys that a request hands on. But a request can be served twice, and the tries can end at different keys. One then stages a guess that the other never hears of. So a worker also reports the guessable keys that it decides otherwise.
 
-FULL
+**Three million fit.** One node of two cores and 2 GiB, which held all the data and coordinated too, previewed them in 18.5 s and committed them in 79. Its memory peaked at 1,959 MiB, and every invoice and the balances' sum were right.
+That was one run on a crowded machine. The one run on twelve nodes was cut off after 230 s with its output lost, so I cannot say whether it was still loading. The coordinator alone needs about 6 s for a preview, to judge by 600,000.
 
 ## Tried, and left
 
