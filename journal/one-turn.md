@@ -6,7 +6,7 @@
 
 ## Where the time goes
 
-Three nodes of two cores, before these changes. Each column is one profile of six seconds by `perf`, on a machine that other work shared. Cells are µs of CPU an operation, over all nodes.
+Three nodes of two cores, before these changes, but that the middle column and the trace below have the first. Each column is one profile of six seconds by `perf`, on a machine that other work shared. Cells are µs of CPU an operation, over all nodes.
 
 | | 4,167 a second a node | The same with TLS, logins and data beyond the cache | 22,000 a second a node |
 |---|---|---|---|
@@ -74,7 +74,7 @@ A sync that makes a file, grows one or is too large for a note goes to a task. S
 By the kernel's design, submitting also waits on a frozen file system, which would stop the turn. io_uring would not, but containers often forbid it. I tried neither of those two cases.
 
 **Waiting in the kernel** saves three polls and a pass through Go's scheduler at each sleep, and is the best thing left. Its reference had one more level of polling than what ships, so the gain is somewhat under the table's.
-But the worker then holds one of two processors while it sleeps, and repairs, compactions and reads share the other. A third processor cost 7 to 12% at 22,000 a second. A guard could ask the runtime whether any goroutine is waiting, and was not built.
+But the worker then holds one of two processors while it sleeps, and repairs, compactions and reads share the other. A third processor cost 6 to 12% at 22,000 a second. A guard could ask the runtime whether any goroutine is waiting, and was not built.
 
 ## Huge pages
 

@@ -10,3 +10,4 @@ A leader of release 0.5.0 would not look there. So a range changes over by a com
 Sharing the old table between the halves would have needed no new place. But a restart or a snapshot of the right half would have lost it, and made retries' outcomes unknown.
 
 **Test.** `testdata/receipts.txt` in `kv/replica`. In the finder's load, on a crowded machine, the longest gap fell from 1.6 s to 0.1, and the last 30 s served about 80,000 commits a second where they had about 45,000 (one run each).
+A later run had 116 ms, and the same load with no `Else` had 79. So the aim of 100 ms is not shown to be met, and what is left was not traced.
