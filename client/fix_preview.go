@@ -126,7 +126,7 @@ func (f Fixes) Preview(ctx context.Context, plan FixPlan) (*FixPreview, error) {
 		p.Close()
 		return nil, err
 	} else if len(raised) > 0 {
-		p.Warnings = append(p.Warnings, Warning{RaisesCounters, "it first raises the numbers that have fallen since the backup: " + listLowered(raised)})
+		p.Warnings = append(p.Warnings, Warning{RaisesCounters, "some numbers have fallen since the backup (" + listLowered(raised) + "), so it first raises them again"})
 	}
 	return p, nil
 }

@@ -14,6 +14,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 - [reverting-fields](reverting-fields.md): What can be told of a writer's meaning from whole documents, editing JSON in place, and keeping money exact.
 - [drafting-a-fix](drafting-a-fix.md): Giving an application's own correction a preview, a record and an undo, and advice that names what it would lose.
 - [finding-old-damage](finding-old-damage.md): Searching the backups in place of bisecting restores, and advice that goes by what the damage did.
+- [repairing-from-the-guide](repairing-from-the-guide.md): Three incidents repaired from the manual alone, and what misled.
 - [pacing-wide-rewinds](pacing-wide-rewinds.md): Committing a wide rewind on little CPU.
 - [preview-cpu](preview-cpu.md): Local gains in a preview's processor time, each alone.
 - [counting-by-checksum](counting-by-checksum.md): Showing that every transaction is whole without moving its writes between nodes.
