@@ -32,6 +32,7 @@ func TestGuideToFixes(t *testing.T) {
 		showsLines(t, s.onTerminal("sh -e step.sh").answer("[y/N]", "y\n").exits(0).stdout, step.shown)
 	}
 	s.run("ebb get account/ada; ebb get balance/bob; ebb get posting/4").prints("{\"owed\": 42.50}\n1480\n1480\n")
+	s.exits(3, "ebb get fee/7")
 	s.run("ebb fix --apply tax.jsonl --yes").says("It changes nothing")
 	s.run("ebb get balance/bob").prints("1480\n")
 }

@@ -108,14 +108,15 @@ func TestLedgerIsRewoundStepByStep(t *testing.T) {
 		data string
 	}{
 		{[]string{"Pinned all keys", "appeared last has 2 tags", "--only-tag deploy-4711/issue --to", fmt.Sprintf("%-26s2000", "deploy-4711/issue")}, damagedLedger},
-		{[]string{"Froze all keys"}, damagedLedger},
-		{[]string{"9\nRead as of", "invoice/1042"}, damagedLedger},
+		{[]string{"Froze all keys", "against the writes tagged deploy-4711/issue"}, damagedLedger},
+		{[]string{"9\nRead as of", "account/ada      changed  9 -> 5994", "counter/invoice  changed  1041 -> 1045", "invoice/1042     created  (absent) -> 2000"}, damagedLedger},
 		{[]string{"Counters"}, damagedLedger},
-		{[]string{"It takes back 2 of 3", "later writes in invoice/ (1)", "DISCARDS 1 good transaction", "It DELETES 2 keys", "Nothing was changed"}, damagedLedger},
+		{[]string{"It takes back 2 of 3", "later writes in invoice/ (1)", "DISCARDS 1 good transaction", "It DELETES 2 keys", "Nothing was changed",
+			"It leaves 1 key below zero: account/ada.", "account/ada   restored  5994 -> -6", "account/bob   conflict  stays 50", "invoice/1042  deleted   2000 -> (absent)"}, damagedLedger},
 		{[]string{"Rewind 1 committed, all but 1 transaction", "took back 2 of 3", "1 key below zero: account/ada", "To undo it: ebb undo 1"}, keptLedger},
-		{[]string{"\tkept\tdeploy-4711/issue\t"}, keptLedger},
-		{[]string{"and discard 1 other transaction?", "Rewind 2 committed"}, cleanLedger},
-		{[]string{"account/ada\trestored\t5994\t->\t-6"}, cleanLedger},
+		{[]string{"\tkept\tdeploy-4711/issue\t", "put invoice/1043 3000\tinvoice/1043 was written at", "under deploy-4711/pay"}, keptLedger},
+		{[]string{"and discard 1 other transaction?", "Rewind 2 committed", "It also discarded 1 other transaction, which built on the chosen ones in invoice/ (1)."}, cleanLedger},
+		{[]string{"0 transactions", "account/ada\trestored\t5994\t->\t-6\tdeploy-4711/pay"}, cleanLedger},
 		{[]string{"Rewind 3 committed", "put back all 2 transactions"}, keptLedger},
 		{[]string{"Released INC-88"}, keptLedger},
 	}
@@ -137,23 +138,35 @@ func TestLedgerIsRewoundStepByStep(t *testing.T) {
 		has("change", "restored deleted deleted").has("discarded.0.amount", "4000 <nil> <nil>")
 }
 
+func putInvoice(n int, address, status string) string {
+	return fmt.Sprintf(`put invoice/t1/%d '{"address": "%s", "status": "%s"}' `, n, address, status)
+}
+
+func seedBilling(s *shell) {
+	s.run(`ebb txn --tag v41 put customer/t7/ada '{}' put invoice/t7/1 '{"address": "7 Fir St"}' put seq/t7 1 put balance/t1/ada 100 %s`,
+		putInvoice(1, "1 Elm St", "open")+putInvoice(2, "2 Oak St", "open")+putInvoice(3, "3 Ash St", "open"))
+}
+
+// damageBilling runs the guide's incidents that the window still holds, and returns the time before them.
+func damageBilling(s *shell) (before string) {
+	before = s.now()
+	s.run(`ebb put invoice/t1/4 '{"address": "4 Yew St"}' --tag invoicer-v42; ebb put quote/t1/1 '{"net": 1000, "tax": 2000}' --tag quotes-v9`)
+	s.run("ebb txn %s", putInvoice(1, "", "open")+putInvoice(2, "", "open")+putInvoice(3, "", "open"))
+	s.run("ebb txn --tag pay %s; ebb txn --tag support %s", putInvoice(2, "", "paid"), putInvoice(3, "9 New St", "open"))
+	s.run("ebb txn --tag fees-rerun put fee/1 5 add balance/t1/ada 5; ebb add balance/t1/ada 20 --tag ledger")
+	return before
+}
+
 // The guide's draft is run by the tests of the Python client.
 func TestIncidentGuide(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	s, _ := startWithRoot(t, root, devcluster.Options{Undeclared: true, SplitKeys: [][]byte{[]byte("invoice/"), []byte("invoice/t1/2")}})
-	invoice := func(n int, address, status string) string {
-		return fmt.Sprintf(`put invoice/t1/%d '{"address": "%s", "status": "%s"}' `, n, address, status)
-	}
-	s.run(`ebb txn --tag v41 put customer/t7/ada '{}' put invoice/t7/1 '{"address": "7 Fir St"}' put seq/t7 1 put balance/t1/ada 100 %s`,
-		invoice(1, "1 Elm St", "open")+invoice(2, "2 Oak St", "open")+invoice(3, "3 Ash St", "open"))
+	seedBilling(s)
 	s.run("ebb backup start $ROOT/billing --every 1s; ebb backup run $ROOT/billing; ebb txn del-prefix customer/t7/ del-prefix invoice/t7/")
 	s.forgetAll()
-	before := s.now()
-	s.run(`ebb put invoice/t1/4 '{"address": "4 Yew St"}' --tag invoicer-v42; ebb put quote/t1/1 '{"net": 1000, "tax": 2000}' --tag quotes-v9`)
-	s.run("ebb txn %s", invoice(1, "", "open")+invoice(2, "", "open")+invoice(3, "", "open"))
-	s.run("ebb txn --tag pay %s; ebb txn --tag support %s", invoice(2, "", "paid"), invoice(3, "9 New St", "open"))
-	s.run("ebb txn --tag fees-rerun put fee/1 5 add balance/t1/ada 5; ebb add balance/t1/ada 20 --tag ledger; ebb backup run $ROOT/billing")
+	before := damageBilling(s)
+	s.run("ebb backup run $ROOT/billing")
 
 	asHere := strings.NewReplacer("14:01", before, "/mnt/backups", root)
 	for _, step := range stepsOf(t, "recovery.md") {
@@ -172,6 +185,25 @@ func TestIncidentGuide(t *testing.T) {
 	}
 	s.run(addresses, "").prints("1 Elm St,2 Oak St,paid,9 New St,4 Yew St,7 Fir St,")
 	s.run("ebb get quote/t1/1; ebb get customer/t7/ada; ebb get balance/t1/ada").prints("{\"net\": 1000, \"tax\": 200}\n{}\n125\n")
+}
+
+// The user has only the rights that the guide names, over some prefixes, and so leaves the backups to an administrator.
+func TestSupportFollowsTheIncidentGuide(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	const prefixes = "--prefix invoice/ --prefix quote/ --prefix fee/ --prefix balance/"
+	s.run("ebb users add support >support.token; ebb users grant support history,rewind %s; ebb users grant support write --prefix quote/; ebb settings --counters seq/", prefixes)
+	seedBilling(s)
+	asTold := strings.NewReplacer("--all", prefixes, "pin add INC-88", "pin add INC-88 "+prefixes, "ebb settings --counters seq/", "ebb settings", "14:01", damageBilling(s))
+	for _, step := range stepsOf(t, "recovery.md") {
+		for line := range strings.Lines(asTold.Replace(step.commands)) {
+			if !strings.Contains(line, "--backup") {
+				s.onTerminal("env EBB_TOKEN_FILE=support.token %s", line).answer("", "y\n").exits(0)
+			}
+		}
+	}
+	s.run(addresses, "").prints("1 Elm St,2 Oak St,paid,9 New St,4 Yew St,7 Fir St,")
+	s.run("ebb get quote/t1/1; ebb get balance/t1/ada").prints("{\"net\": 1000, \"tax\": 200}\n125\n")
 }
 
 // The user of the security guide has rights over two prefixes, and none over the counter. The window passes once the pin is there.
