@@ -25,6 +25,8 @@ type BackupHistory struct {
 	OtherCluster bool
 	// Gaps are the times that the calls so far have crossed, and that neither the backups nor the cluster hold.
 	Gaps []Interval
+	// Damage says what is wrong with the backups that were passed over as they were listed. Their time may be before From, and so in no gap.
+	Damage []string
 	// Erased are the spans that they have left out.
 	Erased []Span
 
@@ -47,7 +49,7 @@ func OpenBackupHistory(ctx context.Context, c *Client, url string) (*BackupHisto
 		return nil, err
 	}
 	h := &BackupHistory{c: c, url: pb.BackupURL(url), OtherCluster: found.Cluster != c.router.Directory().Cluster(), seeds: c.router.Expand(ctx, c.endpoints)}
-	if h.nodes = found.Nodes; len(h.nodes) == 0 {
+	if h.Damage, h.nodes = backupsOf(found).Damage, found.Nodes; len(h.nodes) == 0 {
 		h.nodes = h.seeds
 	}
 	for _, chain := range found.Chains {
@@ -56,7 +58,7 @@ func OpenBackupHistory(ctx context.Context, c *Client, url string) (*BackupHisto
 		}
 	}
 	if len(h.chains) == 0 {
-		return nil, errorf(ErrConflict, "%s", backupsOf(found).Damage[0])
+		return nil, errorf(ErrConflict, "%s", h.Damage[0])
 	} else if !h.OtherCluster {
 		policy, _ := c.Policy(ctx) // without it, a chart may start with a blank
 		h.From = min(max(h.From, policy.Began), h.To)

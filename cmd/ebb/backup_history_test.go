@@ -69,6 +69,23 @@ func TestBackupHistorySaysWhatItCannotSee(t *testing.T) {
 	other.exits(1, "ebb history k --backup $ROOT/b").says("is missing")
 }
 
+func TestBackupHistoryWarnsOfAChainThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
+	s.run("ebb put k first; ebb backup run $ROOT/b; ebb put k second")
+	oldest, _ := filepath.Glob(root + "/b/manifests/*/*")
+	s.forgetAll()
+	s.run("ebb backup run $ROOT/b --full; ebb history k --backup $ROOT/b").says("first").lacks("damaged backup")
+	for _, file := range oldest {
+		if err := os.Truncate(file, 10); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.run("ebb history k --backup $ROOT/b").says("second", "a damaged backup was left out", oldest[0])
+	s.run("ebb activity --backup $ROOT/b --json").says("a damaged backup was left out")
+}
+
 func TestBackupHistoryNeedsAnAdministrator(t *testing.T) {
 	t.Parallel()
 	s := startSecure(t)

@@ -65,6 +65,9 @@ func (s backupSearch) noteLimits() {
 	if s.OtherCluster {
 		s.notef("These backups are another cluster's, so this one's own history is left out.")
 	}
+	for _, damage := range s.Damage {
+		s.notef("WARNING: a damaged backup was left out, so writes may be missing here: %s.", damage)
+	}
 	for _, gap := range s.Gaps {
 		s.notef("WARNING: neither the cluster nor the backups hold what was written from %s to %s.", s.showTime(gap.After), s.showTime(gap.UpTo))
 	}
