@@ -137,6 +137,9 @@ I first went by the quickest round of the timekeepers. With a zone dead the p99 
 **Lazy resolves gained nothing that I could measure.** In the same trial a resolve waited up to 50 ms for another command, unless a request waited. Saturated transfers cost 189, 196 and 179 µs with it, and 200, 169 and 207 without.
 A saturated range already gathers its commands behind the one entry in flight. Requests by node were not built: frames to one node already share a packet, and all the routing and receiving of requests, the client's too, is about a seventh of the profile.
 
+**The target for CPU is missed.** Three runs in turn with `8a50ef5f`, of `3x2/transfers/saturated` for 3 s, cost 215, 195 and 290 µs against 265, 242 and 181. That is 0.89 by the medians, within the noise, where the target was 0.6.
+The worst run also had a p99 of 602 ms, against 114 to 195 in the others, and I have not found why. On twelve nodes the billing mix cost 207, 163 and 168 against 244, 218 and 198, with every other change since that release.
+
 **What stands in the way** of cheaper ranges is that each is a Raft group with two entries on three replicas. In a profile of saturated transfers, system calls are 14%, applying 13%, the memtable 6% and allocation 9%, and no function of Ebb's own is over 2%.
 
 ## Wrong guesses
