@@ -92,6 +92,19 @@ On loopback these gain nothing that shows, and the stall is a few milliseconds l
 | Let the rewind go on from the preview's check of counters | A number that has fallen again in the minutes between would be missed. |
 | Unroll the checksum's eight additions | No gain. |
 
+## The drill's stall
+
+`ebb drill --ledger --nodes 5 --invoices 6000000 --corrupt 3000000` had once stalled for 494 ms. That run left no trace, and the older build was not run again, so no change is shown to be the cure. This is one run on the idle machine.
+
+| ms | The longest request in the spans | The fence | Its look-up |
+|---|---|---|---|
+| The repair | 56 | 38 | 7 |
+| Its undo | 89 | 24 | None |
+| The repair again, beside the settling of both | **120, against a target of 100** | 85 | 40 |
+
+A look-up decodes one chunk in every damaged range for each late exception. A filter of timestamps in each chunk's summary is still the next thing to try.
+The drill draws its counters by put, so the guard reads them: 321 ms of the first rewind's half second, before the fence.
+
 ## A queue of rewinds
 
 `BenchmarkQueue` has eight callers repair the same keys, on three nodes of one core each. On a crowded machine 0.5.0 made 15 and 17 a second, at 104 ms of CPU each. This build makes 16 to 18, at 116 to 123.
