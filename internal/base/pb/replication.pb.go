@@ -1417,6 +1417,7 @@ type Applied struct {
 	// Many deletions have yet to be surveyed for dead spans. It is local to the replica.
 	Unsurveyed bool `protobuf:"varint,45,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	// No leader may leave the receipt of a caller's idempotency key under one of the transaction's own keys any more.
+	// Every leader also looks for a retry's receipt beside its anchor's versions.
 	ForwardsKeys bool `protobuf:"varint,182,opt,name=forwards_keys,json=forwardsKeys,proto3" json:"forwards_keys,omitempty"`
 	// Short-lived locks and decisions, which have no records of their own. From cluster version 4.
 	Locks         []*Lock     `protobuf:"bytes,280,rep,name=locks,proto3" json:"locks,omitempty"`
