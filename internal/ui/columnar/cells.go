@@ -35,7 +35,7 @@ func formatterOf(f parquet.Field) (formatter, error) {
 	case *format.DateType:
 		return timeFormatter(time.DateOnly, func(days int64) time.Time { return time.Unix(days*24*3600, 0) }), nil
 	case *format.TimeType:
-		return timeFormatter("15:04:05.999999999", inUnit(t.Unit)), nil
+		return timeOfDayFormatter(inUnit(t.Unit)), nil
 	case *format.TimestampType:
 		if t.IsAdjustedToUTC {
 			return timeFormatter(time.RFC3339Nano, inUnit(t.Unit)), nil
@@ -139,10 +139,27 @@ func inUnit(unit format.TimeUnit) func(int64) time.Time {
 	}
 }
 
+// timeOfDayFormatter keeps 24:00:00, which SQL has for the end of a day.
+func timeOfDayFormatter(timeOf func(int64) time.Time) formatter {
+	const day = 24 * time.Hour
+	withinDay := timeFormatter("15:04:05.999999999", timeOf)
+	return func(dst []byte, v parquet.Value) ([]byte, error) {
+		switch elapsed := timeOf(signed(v)).Sub(timeOf(0)); {
+		case elapsed < 0 || elapsed > day:
+			return nil, errors.New("is not a time of day")
+		case elapsed == day:
+			return append(dst, `"24:00:00"`...), nil
+		}
+		return withinDay(dst, v)
+	}
+}
+
 func timeFormatter(layout string, timeOf func(int64) time.Time) formatter {
 	return func(dst []byte, v parquet.Value) ([]byte, error) {
-		t := timeOf(signed(v)).UTC()
-		if t.Year() < 0 || t.Year() > 9999 {
+		n := signed(v)
+		t := timeOf(n).UTC()
+		// In nanoseconds, the numbers that stand for infinity would fall in the years 1677 and 2262.
+		if n == math.MaxInt64 || n <= -math.MaxInt64 || t.Year() < 0 || t.Year() > 9999 {
 			return nil, errors.New("is infinite, or outside the years 0 to 9999; cast it to text")
 		}
 		return append(t.AppendFormat(append(dst, '"'), layout), '"'), nil

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
@@ -70,7 +74,8 @@ func TestRowThatDoesNotFitIsNamed(t *testing.T) {
 	const first = `{"n":1,"total":1.50,"s":"x"}`
 	for second, want := range map[string]string{
 		`{"total":1.500,"n":2e3,"gone":null}`: "",
-		`{"total":"2.25"}`:                    "",
+		`{"total":"2.25"}`:                    "total=json",
+		`{"n":"10115"}`:                       "n=json",
 		`{"total":1.505}`:                     "total=decimal:3",
 		`{"total":1e36}`:                      "total=json",
 		`{"total":1e999999999}`:               "total=json",
@@ -98,6 +103,41 @@ func TestRowThatDoesNotFitIsNamed(t *testing.T) {
 			if _, _, err := export(values{first, second}, Column{name, stated}); err != nil {
 				t.Errorf("%s with the advice %s: %v", second, want, err)
 			}
+		}
+	}
+}
+
+func TestStatedTypeReadsNumbersFromStrings(t *testing.T) {
+	file, _, _ := export(values{`{"total":"2.25"}`}, Column{"total", Type{decimal, 2}})
+	if got, err := decode(t, file, false); err != nil || got != `{"total":2.25}`+"\n" {
+		t.Errorf("got %s%v", got, err)
+	}
+}
+
+func TestTimesAtTheirLimits(t *testing.T) {
+	const day = int64(24 * time.Hour / time.Microsecond)
+	timeOfDay, timestamp := parquet.Time(parquet.Microsecond), parquet.Timestamp(parquet.Nanosecond)
+	for _, c := range []struct {
+		column parquet.Node
+		cell   int64
+		want   string // or nothing, if it is refused
+	}{
+		{timeOfDay, 0, `"00:00:00"`},
+		{timeOfDay, day - 1, `"23:59:59.999999"`},
+		{timeOfDay, day, `"24:00:00"`},
+		{timeOfDay, day + 1, ""},
+		{timeOfDay, -1, ""},
+		{timestamp, math.MaxInt64 - 1, `"2262-04-11T23:47:16.854775806Z"`},
+		{timestamp, math.MaxInt64, ""},
+		{timestamp, -math.MaxInt64, ""},
+		{timestamp, math.MinInt64, ""},
+	} {
+		format, err := formatterOf(parquet.Group{"at": c.column}.Fields()[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, err := format(nil, parquet.Int64Value(c.cell)); string(got) != c.want || (err == nil) != (c.want != "") {
+			t.Errorf("%d as %s gives %s, %v", c.cell, c.column.Type(), got, err)
 		}
 	}
 }

@@ -58,6 +58,8 @@ func (t Type) String() string {
 	return string(t.kind)
 }
 
+func (t Type) isNumber() bool { return t.kind == integer || t.kind == decimal }
+
 // widened returns the narrowest type for a JSON value and for all that t holds.
 func (t Type) widened(value []byte) Type {
 	own := Type{kind: json}
@@ -78,10 +80,10 @@ func (t Type) widened(value []byte) Type {
 	if _, fits := own.value(value); !fits {
 		return Type{kind: json}
 	}
-	switch isNumber := func(t Type) bool { return t.kind == integer || t.kind == decimal }; {
+	switch {
 	case t.kind == "" || t == own:
 		return own
-	case isNumber(t) && isNumber(own):
+	case t.isNumber() && own.isNumber():
 		return Type{decimal, max(t.places, own.places)}
 	}
 	return Type{kind: json}

@@ -178,7 +178,7 @@ func (e *exporter) convert(out parquet.Row, seen []bool, row client.Row) error {
 			return fmt.Errorf("it has the field %q, and the first rows do not; add %s", name, typeFlag(name, Type{}.widened(value)))
 		default:
 			v, fits := e.columns[i].Type.value(value)
-			if !fits {
+			if !fits || value[0] == '"' && e.columns[i].Type.isNumber() && !slices.Contains(e.stated, e.columns[i]) {
 				return fmt.Errorf("its %q is %s, which the type %s cannot hold; correct it, or add %s",
 					name, text.Short(value, 60), e.columns[i].Type, typeFlag(name, e.columns[i].Type.instead(value)))
 			}
