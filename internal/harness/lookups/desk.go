@@ -23,8 +23,8 @@ type Desk struct {
 	Rand         *rand.Rand
 	// Reason is given for every repair.
 	Reason string
-	// Compared counts the lookups that have agreed with a scan.
-	Compared int
+	// Compared counts the lookups that have agreed with a scan, and Followed those among them that found rows and scanned none.
+	Compared, Followed int
 
 	// times are those of some writes.
 	times   []client.Timestamp
@@ -171,7 +171,9 @@ func (d *Desk) Compare(ctx context.Context, c *client.Client) (err error) {
 		return fmt.Errorf("%w: %.300s over %q as of %d (previewed: %v, limit %d) gives\n%v with %d unjudged, and the scan\n%v with %d",
 			ErrMismatch, Filter(q), opts.Spans, opts.At, opts.AfterRewind != nil, opts.Limit, got, found.Unjudged().Count, want, scan.Unjudged().Count)
 	}
-	d.Compared++
+	if d.Compared++; len(got) > 0 && found.Scanned() == 0 {
+		d.Followed++
+	}
 	return nil
 }
 

@@ -80,14 +80,18 @@ func TestLookupsEqualScansInStorms(t *testing.T) {
 				return err
 			})
 		}
-		for before := d.Compared; d.Compared < before+30; {
+		for tries, before := 0, d.Followed; tries < 30 || d.Followed < before+10; tries++ {
 			o.must("a lookup", func(ctx context.Context, c *client.Client) error {
-				err := d.Compare(ctx, c)
+				err := errors.Join(d.Write(ctx, c), d.Compare(ctx, c))
 				if errors.Is(err, lookups.ErrMismatch) {
 					o.fail("wrong answer", "%v", err)
 				}
 				return err
 			})
+			if tries == 500 {
+				o.fail("index", "of %d lookups in a ready index, only %d did without a scan", tries, d.Followed-before)
+				return
+			}
 		}
 	})
 }
