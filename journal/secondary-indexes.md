@@ -40,6 +40,9 @@ A write cannot do that, since it does not read what it replaces.
 The test of scrubbing found the erased value in Pebble's manifest, which lists every table's first and last key. Names of keys were known to stay there, but a posting's key holds values.
 Pebble has no call that starts a new manifest. So its limit is now 4 MiB, and a scrub pads the manifest past that and makes edits until Pebble starts another. A node that has never had an index skips this.
 
+The low limit does not make a deep node rewrite its manifest at every flush. Pebble 2.1.7 also waits until the edits have named more tables than it has, or had at the last rewrite (`record.RotationHelper`).
+With 3,000 tables and a manifest of 5.0 MB, 200 flushes caused no rewrite. But a scrub must meet that same rule. Two scrubs of that idle engine took 769 and 911 rounds, which at one a second is 13 and 15 minutes. Other compactions count towards it.
+
 ## Figures
 
 [The manual](../docs/performance.md#secondary-indexes) has the table. The rest is here.
