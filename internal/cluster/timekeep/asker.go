@@ -143,7 +143,11 @@ func (a *asker) due() time.Duration {
 	last := a.flights[len(a.flights)-1]
 	waited := last.sent - a.since
 	if a.wanted > last.number || a.wantedCover > last.offer {
-		return last.sent + min(max(leastGap, waited/overlap), longestRetry)
+		gap := leastGap
+		if a.size() > directUpTo { // of the asks that come within one of its pauses, a relay answers only the last
+			gap = max(gap, a.relayPause())
+		}
+		return last.sent + min(max(gap, waited/overlap), longestRetry)
 	}
 	return last.sent + min(max(a.patience(), waited/2), longestRetry)
 }

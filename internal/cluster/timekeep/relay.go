@@ -137,12 +137,18 @@ func inStepWithBeat(pause time.Duration) time.Duration {
 	return pause.Round(sched.BeatEvery)
 }
 
+// relayPause returns the time between a busy relay's rounds.
+func (h *host) relayPause() time.Duration {
+	pause := time.Duration(relayCount(h.size())) * keeperShare
+	if h.size() > directUpTo {
+		return inStepWithBeat(2 * pause)
+	}
+	return pause
+}
+
 func (r *relay) start(now time.Duration) {
-	r.pause = time.Duration(relayCount(r.size())) * keeperShare
-	if r.size() > directUpTo { // otherwise its one asker does the spacing
-		if r.pause = inStepWithBeat(2 * r.pause); len(r.flights) > 0 {
-			r.spaced = now + min((now-r.flights[0].sent)/overlap, longestSpacing)
-		}
+	if r.pause = r.relayPause(); r.size() > directUpTo && len(r.flights) > 0 { // otherwise its one asker does the spacing
+		r.spaced = now + min((now-r.flights[0].sent)/overlap, longestSpacing)
 	}
 	r.paced, r.timed = max(r.paced, now)+r.pause, false
 	if r.size() > directUpTo {

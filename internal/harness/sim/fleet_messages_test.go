@@ -147,6 +147,7 @@ func BenchmarkMessages(b *testing.B) {
 	}
 	for b.Loop() {
 		inFleet(b, *fleetNodes, *fleetRanges, 0, func(f *fleet) {
+			f.driver.Sleep(15 * time.Second) // while the leaders leave the nodes on duty
 			m := f.offerBilling()
 			for hop := range strings.SplitSeq(*fleetHops, ",") {
 				f.network.Weather.Latency, _ = time.ParseDuration(hop)
