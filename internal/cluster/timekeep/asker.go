@@ -143,11 +143,12 @@ func (a *asker) due() time.Duration {
 	last := a.flights[len(a.flights)-1]
 	waited := last.sent - a.since
 	if a.wanted > last.number || a.wantedCover > last.offer {
-		gap := leastGap
-		if a.size() > directUpTo { // of the asks that come within one of its pauses, a relay answers only the last
-			gap = max(gap, a.relayPause())
+		due := last.sent + min(max(leastGap, waited/overlap), longestRetry)
+		if pause := a.relayPause(); pause > sched.BeatEvery && a.size() > directUpTo {
+			// Of the asks that come within one of its pauses a relay answers only the last, so this waits for that pause's last beat.
+			due = max(due, last.sent+pause-(time.Duration(last.offer)*time.Microsecond)%pause)
 		}
-		return last.sent + min(max(gap, waited/overlap), longestRetry)
+		return due
 	}
 	return last.sent + min(max(a.patience(), waited/2), longestRetry)
 }

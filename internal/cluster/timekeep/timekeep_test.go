@@ -305,3 +305,19 @@ func TestRevertedNodeTakesNoResultOfItsForgottenRound(t *testing.T) {
 		t.Fatal("the answers to the earlier round have ended the later one")
 	}
 }
+
+func TestRelayOfAVeryLargeClusterIsSentFewAsksThatItDrops(t *testing.T) {
+	n := newNetwork(t, 1000, sixKeepers())
+	var asks, results int
+	n.hold = func(l letter) bool {
+		if l.Kind == pb.RoundMessage_ASK {
+			asks++
+		} else if l.Kind == pb.RoundMessage_RESULT {
+			results++
+		}
+		return false
+	}
+	if _, longest := n.busy(50 * time.Millisecond); 100*asks > 1*results || longest > 6*time.Millisecond {
+		t.Errorf("%d asks had %d results, and a round took up to %v", asks, results, longest)
+	}
+}
