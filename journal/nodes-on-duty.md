@@ -24,3 +24,16 @@ On 300 nodes an ordinary node has half the messages that it should, probably bec
 **Duties had to be scattered first.** Timekeepers were the lowest ids, and relays the first of each group in each zone. Near ids share ranges, so nine nodes in a row would have had nobody to hand over to. Both are now chosen by a golden-ratio hash of the id. At first both took the lowest hashes, so a dead timekeeper became its group's relay as soon as it was replaced, and a write beside it took 50 ms. They now take opposite ends. Timekeepers that serve already stay, so an older cluster spares its own less until they change.
 
 It takes no new kind of move: the planner only gives those nodes a smaller fair share. A new cluster of 300 nodes and 9,000 ranges made 1,062 handovers in 6 s, and no copy. A range whose voters are all on duty is still led by one of them.
+
+## A thousand nodes
+
+At 5,000 calls a second for each node, a relay had 57,750 messages a second, where the aim is 45,000. Above 576 nodes its pause is two beats, and it answers only a node's last ask in each. It had over three asks for each result.
+Each cell is one run of `BenchmarkMessages`.
+
+| A node with a round out asks again | The busiest node, with hops of 100 µs | A get's p50, ms | A put's | The same three with hops of 1 ms |
+|---|---|---|---|---|
+| After 200 µs | 57,750 | 3.2 | 9.6 | 45,050; 9.7; 20.1 |
+| After the relay's pause ("timekeep: space a node's asks by its relay's pause") | 31,460 | 4.5 | 12.1 | Not run |
+| **At the last beat before the relay's next round** | 42,320 | 3.3 | 9.9 | 31,940; 10.2; 20.6 |
+
+Smaller clusters are not affected.

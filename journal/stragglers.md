@@ -39,6 +39,20 @@ I first allowed only a tenth of a reading's pages to be asked for twice. In 1 se
 In `TestRepairDoesNotWaitForOneNodesPages`, one node of 20 is 2 s late with its pages. The repair takes 0.27 s, and without the change had not ended after 3 s.
 Each of its two readings takes 86 ms where the median node takes 6. The rest is the wait for the followers to close the timestamp.
 
+### Measured on 300 nodes
+
+In [the lighter run](where-the-time-goes.md#a-lighter-run-after-the-first-fixes), a trial build turned it on and off every 8 s. Each turn found, previewed and froze the same damage, after its repair had been undone. The freeze never asks twice, so it shows the noise.
+
+| ms: the median, and the range | Find | Preview | Freeze |
+|---|---|---|---|
+| Off, 10 turns | 326 (199–669) | 1,831 (1,520–2,900) | 423 (214–1,022) |
+| On, 11 turns | 239 (174–602) | 1,763 (1,496–2,454) | 366 (228–500) |
+
+**The preview's gain is within the noise, and the find's barely beyond it.** I had expected 1.9 s of the first run's 6.9. Two things probably took that away. Machines that are starved for long now lead nothing,
+and on two cores the asker's own queue makes every page slow, so that few count as late. It stays for the case of the simulator's test, in which a node is seconds late. Its worth on four cores is not shown, and nor is that of the rule about steal time by itself.
+
+On one quiet machine it costs nothing that shows. `BenchmarkLedger` with 12 nodes and 1.5 million bad transactions took 15.0 s (14.9–15.6) from start to end with it, and 17.0 (16.5–23.6) without, in four runs each. The phases' own times were lost.
+
 ## What was left alone
 
 - **TLS resumption.** While 995 direct clients began, handshakes took 4% of the nodes' CPU. When they restarted, the median machine was back to normal in 2 s. The other 3 s were probably the starved machines again.

@@ -116,3 +116,50 @@ Nothing jammed. The drill checked 690 million answers, and all 108 million keys.
 - I expected the dial storm or full tunnels to be the limit. The busiest tunnel used 62% of a core.
 - I did not turn on TLS resumption. A process that restarts has no tickets, and a resumed handshake still does the key exchange. Gateways remove the storm.
 - In the rehearsal the black-box test failed against a cluster from `ebb init`. Its model assumes that the cluster has declared that it has no counters, and only its own clusters had.
+
+## A lighter run, after the first fixes
+
+The questions: where does the time go once the repair has fewer rounds and [stragglers](stragglers.md) are handled, and what does asking twice gain by itself?
+
+The budget allowed 300 servers of **two** cores and 50 load machines, at a quarter of the load with 15 million invoices. The bare server was not run. Those servers were busier than the first run's, with 26% idle,
+and the hosts withheld a tenth of the median one's cores. So the two runs' times cannot be compared, and only their shares can. The repair took **5.7 s**, and the hardware's least is as above. The books balanced.
+
+| Phase | Round | Nodes | Half | 90% | Last | Median node's work | The last node: its work; its CPU withheld |
+|---|---|---|---|---|---|---|---|
+| **Freeze**, 1,728 | Log it | 292 | 212 | 409 | 1,398 | 168 | 146: 539; 21%. It was asked seven times, as leaders moved. |
+| **Find**, 281 | Count | 293 | 50 | 100 | 188 | 22 | 260: no answer; 56% |
+| **Preview**, 1,957 | Read | 290 | 290 | 411 | 558 | 71 | 157: 29; 22% |
+| | Look the exceptions up* | 288 | 402 | 480 | 488 | 47 | 263: 120; 7% |
+| | Their adds, and describe* | 295 | 399 | 416 | 459 | 33 | The job's own node: 2,046; 13% |
+| **Rewind**, 1,770 | Arm | 289 | 71 | 209 | 234 | 22 | 288: 117; 47% |
+| | Catch up: read, beside that | 290 | 156 | 195 | 318 | 16 | 188: 133; 64% |
+| | Stage, beside that* | 288 | 192 | 226 | 373 | 108 | 22: 31; 0% |
+| | Catch up: look up | 297 | 87 | 112 | 158 | 17 | 146: 58; 53% |
+| The stall, 948 of that | Fence | 290 | 54 | 116 | 149 | 16 | 237: 112; 55% |
+| | Confirm, and read beside it | 290 | 85 | 108 | 230 | 20 | 64: 164; 60% |
+| | Look up* | 296 | 88 | 104 | 184 | 17 | 276: 79; 51% |
+| | Stage | 231 | 68 | 83 | 152 | 13 | 142: 44; 60% |
+| | Commit, in the meta range | 1 | | | 9 | | |
+| | Resolve | 288 | 52 | 66 | 189 | 20 | 64: 87; 62% |
+
+| ms | Freeze | Find | Preview | Rewind | All |
+|---|---|---|---|---|---|
+| Until 90% of the nodes had answered | 409 | 100 | 1,307 | 924 | 48% |
+| The tail | 989 | 88 | 198 | 475 | 31% |
+| Between rounds | 319 | 93 | 292 | 214 | 16% |
+| Outside the job | 11 | 0 | 160 | 157 | 6% |
+
+| Share of the cores' time | Computing in Ebb | Sending | Other kernel work | On disk | Withheld by the host | Idle |
+|---|---|---|---|---|---|---|
+| All servers, up to the 90% of the preview's rounds | 24% | 21% | 13% | 2% | 15% | 25% |
+| The job's own node, all through the preview | 58% | 18% | 7% | 0% | 15% | **2%** |
+
+The other traffic's p50 and p99 were 19 and 377 ms for a get, 61 and 446 for a put, and 75 and 1,253 for a transfer. Of 103 million calls 41 failed, the first a transfer. There were 36,600 handovers in 330 s.
+
+## What stands in the way
+
+1. **The job's own node.** The preview's tail fell from 45% of its time to 10%, but the median node now answers after 300 to 400 ms for 30 to 70 ms of work, while the asker has no idle core. It unpacks every page, beside its share of the traffic.
+   Nodes would have to reduce more before they send, or the plan be spread over several. The job also lands on whichever node the client favours, however starved.
+2. **Rounds that log cannot be asked twice.** The freeze, the fence, staging and resolving each wait for a leader that has lost half of its CPU. That cost 70 to 120 ms a round, and a second in the freeze, where leaders were moving.
+3. **Leaders do not rest on such machines.** Nodes stepped back 44 times again: 8 for withheld CPU, 9 for their disks and 27 for their networks.
+4. **A busy account on a starved leader** fails transfers. That was the first failure in each run that had any.
