@@ -162,4 +162,4 @@ The other traffic's p50 and p99 were 19 and 377 ms for a get, 61 and 446 for a p
    Nodes would have to reduce more before they send, or the plan be spread over several. The job also lands on whichever node the client favours, however starved.
 2. **Rounds that log cannot be asked twice.** The freeze, the fence, staging and resolving each wait for a leader that has lost half of its CPU. That cost 70 to 120 ms a round, and a second in the freeze, where leaders were moving.
 3. **Leaders do not rest on such machines.** Nodes stepped back 44 times again: 8 for withheld CPU, 9 for their disks and 27 for their networks.
-4. **A busy account on a starved leader** fails transfers. That was the first failure in each run that had any.
+4. **Transfers on busy accounts** were the first calls to fail in both runs. In the first their leader was starved. In the second it was not traced.

@@ -308,13 +308,9 @@ func TestRevertedNodeTakesNoResultOfItsForgottenRound(t *testing.T) {
 
 func TestRelayOfAVeryLargeClusterIsSentFewAsksThatItDrops(t *testing.T) {
 	n := newNetwork(t, 1000, sixKeepers())
-	var asks, results int
+	sent := map[pb.RoundMessage_Kind]int{}
 	n.hold = func(l letter) bool {
-		if l.Kind == pb.RoundMessage_ASK {
-			asks++
-		} else if l.Kind == pb.RoundMessage_RESULT {
-			results++
-		}
+		sent[l.Kind]++
 		return false
 	}
 	for range 100 {
@@ -323,7 +319,7 @@ func TestRelayOfAVeryLargeClusterIsSentFewAsksThatItDrops(t *testing.T) {
 		}
 		n.sleep(3 * hop)
 	}
-	if results == 0 || asks > 3*results {
+	if asks, results := sent[pb.RoundMessage_ASK], sent[pb.RoundMessage_RESULT]; results == 0 || asks > 3*results {
 		t.Errorf("%d asks had %d results", asks, results)
 	}
 }
