@@ -51,7 +51,8 @@ type Budget struct {
 	// requests counts those since the accounts were last brought up to date.
 	requests atomic.Int64
 	// behind is set while some debt is over 1.
-	behind atomic.Bool
+	behind   atomic.Bool
+	slowDisk atomic.Bool
 
 	mu            sync.Mutex
 	updated       time.Duration
@@ -84,6 +85,13 @@ func (b *Budget) Late(by time.Duration) {
 	b.lock()
 	defer b.mu.Unlock()
 	b.level.late(by)
+}
+
+// SetSlowDisk says whether reads have lately spent their time waiting for the disk.
+func (b *Budget) SetSlowDisk(slow bool) {
+	if b != nil {
+		b.slowDisk.Store(slow)
+	}
 }
 
 // account is a token bucket of processor time.

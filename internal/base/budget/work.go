@@ -109,11 +109,14 @@ type seats struct {
 }
 
 // seats returns how many a class has. Any lateness soon leaves one. Somebody is waiting for a repair, which is as slow as its slowest
-// node. So that has all the cores for a sprint, and half of them for as long as its floor has savings.
+// node. So that has all the cores for a sprint, and half of them for as long as its floor has savings. On a slow disk its reads
+// mostly wait, so while no request is late it has more seats than there are cores.
 func (b *Budget) seats(c Class) int {
 	seats, saved := int(math.Ceil(min(b.level.cores, b.Cores))), b.classes[c].floor.balance
 	switch {
 	case c != Repair:
+	case b.slowDisk.Load() && b.level.cores > b.Cores:
+		return int(math.Ceil(b.level.cores))
 	case saved > scale(readSavingTime, b.floor(c))-scale(sprint, b.Cores):
 		return int(math.Ceil(b.Cores))
 	case saved > scale(memory, b.Cores):

@@ -66,7 +66,7 @@ func sizesFor(cfg Config) sizes {
 	return sizes{
 		page: query.NodeLimits, engine: engine, cache: latest,
 		segment: 16 << 20, logLimit: 256 << 20, logKeep: 128 << 20, snapshotChunk: 1 << 20, maintenanceBudget: 2000,
-		logCache: max(cfg.Memory/32, 40<<20), getters: max(runtime.GOMAXPROCS(0), 8), scanners: min(runtime.GOMAXPROCS(0), 8), batchWrites: 32,
+		logCache: max(cfg.Memory/32, 40<<20), getters: max(runtime.GOMAXPROCS(0), 8), scanners: min(2*runtime.GOMAXPROCS(0), 8), batchWrites: 32,
 		maintainers: max(1, min(runtime.GOMAXPROCS(0), int(cfg.Memory>>27), mvcc.MostPasses)),
 		indexChunk:  chunk, indexTails: int(cfg.Memory / 128), listed: 32 << 10, deletion: 256 << 10, found: 2 << 20,
 		commitBytes: 256 << 10, gathered: cfg.Memory / 32,

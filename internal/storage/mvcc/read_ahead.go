@@ -71,6 +71,7 @@ func (c *Cursor) readAhead() {
 		e.slowReads.Store(c.warm(next[:a.keys], floor) > time.Duration(a.keys)*slowKey)
 	}
 	a.left = a.keys
+	e.options.Budget.SetSlowDisk(e.slowReads.Load())
 }
 
 // warm reads some keys down to a timestamp, and returns the sum of the waits.
