@@ -228,6 +228,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 
 - [repair-results](repair-results.md): What is known of each of the repair's misses.
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
+- [the-hard-case](the-hard-case.md): Rewinding 209 GB on 54 slow disks, the undo that did not commit, and reading ahead in runs.
 - [slice-of-thirty-six](slice-of-thirty-six.md): Credits and the gateway on 36 real servers, through the loss of a zone.
 - [where-the-time-goes](where-the-time-goes.md): The full load and the repair on 300 real servers, phase by phase.
 - [stragglers](stragglers.md): Asking other replicas for the last pages, and why starved nodes cannot all lead nothing.

@@ -10,3 +10,92 @@ They were written before any machine was borrowed. The story of `ebb drill --har
 4. Does anything fail that only the size of the whole cluster shows, such as the undo's plan, which one node holds?
 
 Six servers with the same share each can answer the first three, and show how long 72 must be held. So they go first.
+
+## On one machine
+
+The story passed on six nodes with both kills, and on three with 15 million small invoices. That run reported one wrong answer: a list lacked an invoice.
+The key's history showed a deletion 13 ms before the read, so Ebb was right. The drill's record enters a transaction key by key, and had judged the list halfway through.
+
+The pilot of six servers was cut short after a minute at full size, because the machines were wanted for another run. It then passed the story with 0.7 GB, which proved only the scripts.
+**That was the costly mistake.** But the failures below needed many machines, so the whole pilot might have shown neither.
+It did show two things. With capped disks, loading and overwriting would take most of the budget, so **the caps were set only once the overwrite had ended**. And under traffic an import gets 20 MB/s a node, so the overwrite uses transactions of 30 keys.
+
+## The first run, on 72 servers, failed in the overwrite
+
+It loaded 306 GB in four minutes. The host of one server withheld half of its CPU, and it fell so far behind that I had its replicas rebuilt elsewhere.
+Its neighbours had meanwhile kept up to 7 GB of log each for it. Then another slow server [refused every write to its ranges for over a minute](bugs/an-overloaded-leader-starved-its-own-ranges.md), and the drill gave up.
+That cost 64 core-hours, and what was left allowed 54 servers with the same share each. The drill's bulk writes now have five minutes of patience in this story, so the second run does not prove the fix.
+
+## The second run, on 54 servers: the undo never committed
+
+There were 54 servers and 11 load machines of four cores, for 34 minutes. The data was 198 million invoices of 1 KiB and their accounts, 230 GB that compress to 0.43. Traffic was 54,000 operations a second. Each figure is from this one run.
+
+| Step | Took | The hardware's least | How that was counted |
+|---|---|---|---|
+| Activity, preview and rewind by tag: 540,000 scattered invoices, cold, under 198 million later writes | 4.0, 11.1 and 4.4 s | 3.3 s | One read for each of a node's 10,000 keys |
+| Rewinding 209 GB in 1,353 ranges, which were being split, with a leader killed inside the fence | 1.06 s | 0.02 s, and an election | Five round trips with their syncs |
+| Reading all of it as of before, meanwhile | 138 s | 27 s | A server reads a third of its 10.7 GB of tables |
+| Settling 11 GB on each node, with another node killed | 530 s | 78 s | It reads 10.2 GB of tables once, and writes 4.6 |
+| Undoing the rewind | **Not done after 580 s** | 27 s | As for the reading |
+
+All 198 million rows as of before were right, and so was every answer to the traffic that could be judged. The rows as of the rewind were read in 164 s, but the drill judges them after the undo, so **neither "after" nor "undone" was checked**.
+The traffic's latencies and failed calls were lost with the drill's report. Collection freed almost nothing in the minutes after the first pin was released. I suspect the undo's own hold on history, and did not check.
+
+| Phase, in seconds | Half | 90% | Last | Why the last were last |
+|---|---|---|---|---|
+| The preview's reading | 10.4 | 10.6 | 10.9 | No tail: every disk was at its cap. |
+| The late rewind's first reading | 0.75 | 0.96 | 2.7 | Not known |
+| Fencing everything | 0.023 | 0.050 | 0.098 | Its ranges had just split. |
+| Resolving that | 0.023 | 0.53 | 0.62 | They waited to succeed the dead leader. |
+| Reading the past, by load machine | 133 | 137 | 138 | No tail. The one that I watched used three of its four cores. |
+| Settling | 360 | 443 | 529 | The last five had 4% of their CPU withheld, against 1% in the first half, and a median budget of 0.14 cores against 0.27. The killed nodes took 358 and 439. |
+
+| The median server's cores | In Ebb | Outside it: the tunnel that sends, the kernel and the samplers | Waiting for the disk | Withheld | Idle | Disk operations; MiB read; written, a second |
+|---|---|---|---|---|---|---|
+| Calm, with no caps | 20% | 26% | 2% | 1% | 48% | 1,900; 0; 10 |
+| The preview | 34% | 23% | 25% | 1% | 16% | 4,000; 54; 17 |
+| Settling, up to the 90% | 47% | 25% | 4% | 2% | 21% | 2,000; 27; 91 |
+| The undo's first reading, beside the scan | 38% | 24% | 2% | 4% | 27% | 2,000; 22; 10 |
+
+**The late repair is bound by the disk's operations.** The preview made 29,000 reads a node, the traffic's among them, in ten seconds. More reads at a time cannot help there, and only fewer for each key can.
+
+**Settling is bound by compaction, and by the budget.** The median node flushed 4.6 GB and compacted 34, which alone is 300 s of its disk. Compactions had 604 s of their tasks' time, and settling 368.
+The restored versions lie among all the others, so each passes through every level. Writing them as tables, straight into a low level, is the next design to try. The kernel could cache much of a node's 15 GB, which a customer's cannot.
+
+**Gaps in the index are dear under splits.** During the overwrite the median node spent 260 s of its tasks' time on maintenance, with nothing to settle and 6 MB collected. So that was nearly all rebuilding.
+A new half inherits at most 256 chunks. The code for gaps still cannot go: data of earlier releases has them, and so has a node after a crash.
+
+**Nodes passed their `--memory` of 4 GiB.** The median peak was 5.7 GiB, and the undo's first coordinator reached 7.7. On one node Go held 1.9 GB of 5.4, so most is the C allocator's, whose caches should take 1.4. The cause is not known.
+
+### Why the undo failed
+
+| Attempt | Ended after, s | How |
+|---|---|---|
+| 1 | 190 | A range did not answer inside the fence, which was held for 1.4 s. The plan was dropped. |
+| 2, 3 | 72; 76 | The coordinator stalled as its first reading ended, for long enough to be taken over. Its plan was lost. |
+| 4, 5 | 126; 22 | More than 10,000, and then 20,000, writes changed sides inside the fence. |
+| 6 | 23 | The fence's time ran out, and the plan was dropped again. |
+
+The rewind was nine minutes old, and every key written since is an exception of its undo. The drill lets the undo cut, so each is a node of the plan: about three million, by a profile of the heap.
+Each round solves for all of them again. On one machine that took 250 ms a round after 100 s of traffic at 20,000 a second. Here a round took many seconds, so each left more new exceptions than the fence allows.
+**A round must cost only what is new, and a failed reading inside the fence must not lose the plan.** Until then, undo a very large rewind soon, or with its writers frozen, or rewind plainly to the moment before it.
+
+## Reading ahead in runs
+
+Each step of settling has a new iterator, and Pebble's reading ahead starts again with each. Now the open file notices a run of reads, whoever makes them, and serves it from reads of up to 256 KiB.
+
+| Option | Verdict |
+|---|---|
+| Keep the iterator between steps | It would pin tables and memtables, and help only settling. Not built. |
+| Ask the kernel to fetch ahead, and keep no buffer | Simplest, but no count of ours would show it. Not built, except as a hint for the next buffer. |
+| **64 buffers that all files share** | Chosen. Scans, collection, compactions and splits gain too. |
+
+| `bench/deep`, 1.1 GB, 512 MiB, a crowded machine | Before | After |
+|---|---|---|
+| Reads during the overwrite | 336,000 | 31,000 and 41,000 |
+| Reads while settling, beside 500 requests a second with 0.5 ms a read | 407,000 | 57,000 and 104,000 |
+| Its seconds | 74 | 15 and 49, at load averages near 40 and 80 |
+| The requests' p99, where the calm's is 10 ms | 7 s | 43 ms |
+
+The delay is charged for every read, even those that the kernel would have fetched ahead, so a real disk gains less.
+The test of a repair's reading had counted reads, which a scan now hardly makes, so it counts bytes. With the index switched off it fails in three steps, by up to 3,900 blocks against a bound of 200.
