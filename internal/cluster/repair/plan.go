@@ -188,6 +188,7 @@ type Plan struct {
 	exceptions bitset
 	account    *pb.Account
 	fates      map[transaction]pb.Transaction_Fate
+	cutting    cutting
 	described
 	staging
 	audited audited

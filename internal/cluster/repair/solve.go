@@ -150,7 +150,7 @@ func (p *Plan) discards() bool { return p.Rule.GetDependents() == pb.Rule_UNDO }
 // countTransactions totals the transactions by fate.
 func (p *Plan) countTransactions() {
 	a, all := p.account, p.census.totals()
-	a.LastChosen, p.fates = p.census.lastChosen, nil
+	a.LastChosen = p.census.lastChosen
 	switch {
 	case !p.Rule.Selective():
 	case p.discards():
@@ -177,22 +177,49 @@ func (p *Plan) holdCut(ctx context.Context) error {
 	return p.hold(ctx, func(s *slice) bool { return s.others.short > 0 })
 }
 
-// findCuts goes from the writes that stay to their transactions.
+// cutting is what findCuts has worked out, for the exceptions in counted.
+type cutting struct {
+	counted bitset
+	// staying counts those of each transaction, and totals the transactions of each fate.
+	staying map[transaction]uint32
+	totals  map[pb.Transaction_Fate]uint64
+	// torn are the transactions that countTorn has since added to the fates.
+	torn []transaction
+}
+
+// findCuts goes from the writes that stay to their transactions. An undo switches no write that was made after its first reading,
+// so it takes only the exceptions that have changed. It may have millions, and is solved inside its fence too.
 func (p *Plan) findCuts() {
-	staying := make(map[transaction]uint32, p.exceptions.count())
-	for n := range p.exceptions.all() {
-		staying[p.transactionOf(n)]++
+	c := &p.cutting
+	if p.fates == nil || p.Rule.Undoes == 0 {
+		*c = cutting{staying: make(map[transaction]uint32), totals: make(map[pb.Transaction_Fate]uint64)}
+		p.fates = make(map[transaction]pb.Transaction_Fate)
 	}
-	p.fates = make(map[transaction]pb.Transaction_Fate, len(staying))
-	for t, writes := range staying {
-		if writes == p.census.switches(t) {
-			p.fates[t] = pb.Transaction_KEPT
-			p.account.Kept++
-		} else {
-			p.fates[t] = pb.Transaction_CUT
-			p.account.Cut++
+	for _, t := range c.torn {
+		delete(p.fates, t)
+	}
+	for n := range p.exceptions.xor(c.counted).all() {
+		t := p.transactionOf(n)
+		writes := c.staying[t]
+		if writes > 0 {
+			c.totals[p.fates[t]]--
 		}
+		if p.exceptions.has(n) {
+			writes++
+		} else if writes--; writes == 0 {
+			delete(c.staying, t)
+			delete(p.fates, t)
+			continue
+		}
+		fate := pb.Transaction_CUT
+		if writes == p.census.switches(t) {
+			fate = pb.Transaction_KEPT
+		}
+		c.staying[t], p.fates[t] = writes, fate
+		c.totals[fate]++
 	}
+	c.counted, c.torn = p.exceptions, nil
+	p.account.Kept, p.account.Cut = c.totals[pb.Transaction_KEPT], c.totals[pb.Transaction_CUT]
 }
 
 // goes reports whether a rewind that is no undo takes back any of a transaction that it concerns.
