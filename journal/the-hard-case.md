@@ -77,8 +77,16 @@ A new half inherits at most 256 chunks. The code for gaps still cannot go: data 
 | 6 | 23 | The fence's time ran out, and the plan was dropped again. |
 
 The rewind was nine minutes old, and every key written since is an exception of its undo. The drill lets the undo cut, so each is a node of the plan: about three million, by a profile of the heap.
-Each round solves for all of them again. On one machine that took 250 ms a round after 100 s of traffic at 20,000 a second. Here a round took many seconds, so each left more new exceptions than the fence allows.
-**A round must cost only what is new, and a failed reading inside the fence must not lose the plan.** Until then, undo a very large rewind soon, or with its writers frozen, or rewind plainly to the moment before it.
+Each round counted the transactions of all of them again, the last one inside the fence. That would explain why the fence's time ran out, and why rounds were so long that each left too many new exceptions.
+The coordinator's own profiles were lost, so the cause was sought on one machine, with 10 million small invoices and 50,000 operations a second. **A round now counts only the exceptions that have changed.**
+
+| One run of each | Before | After |
+|---|---|---|
+| Solving, in each round after the first | 267 to 343 ms | 1 to 13 ms |
+| The fence | 462 ms | 110 ms |
+
+That has not been run on real machines, and two causes remain. A failed reading inside the fence still loses the plan, and the coordinator's stall is not explained. Its memory is the suspect.
+The default undo keeps transactions whole and never made that count. It has not been run at this size.
 
 ## Reading ahead in runs
 
@@ -99,3 +107,9 @@ Each step of settling has a new iterator, and Pebble's reading ahead starts agai
 
 The delay is charged for every read, even those that the kernel would have fetched ahead, so a real disk gains less.
 The test of a repair's reading had counted reads, which a scan now hardly makes, so it counts bytes. With the index switched off it fails in three steps, by up to 3,900 blocks against a bound of 200.
+
+## More seats for a repair on a slow disk
+
+A node read only as many ranges at once as it has cores, though each mostly waited. While reads are slow and no request is late, it now reads twice as many, up to eight.
+On 16 ranges with 0.5 ms a read, in two runs each, a preview by tag took 0.23 and 0.24 s against 0.32 and 0.38. With ten times the damage it took 0.82 and 0.85 s against 1.07.
+That gains nothing on a disk that counts operations, as the run above shows. A chain walk's chunks still load one at a time.
