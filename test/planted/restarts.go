@@ -95,7 +95,7 @@ func init() {
 			{lifetimeFile, "r == nil || !r.Has(then)", "r == nil"},
 		}},
 		{name: "restart: a token whatever has become of the members", unit: "TestToken", edits: []edit{
-			{recallFile, "return !votesAs(desc, holder) || !quorum(desc, g.accounted)", "return false"},
+			{recallFile, "return !votesAs(desc, holder) || !QuorumOf(desc, g.accounted)", "return false"},
 		}},
 		{name: "restart: a token after any split", unit: "TestWhichReplicasHaveTokens", takesPeers: true, edits: []edit{
 			{tokensFile, " && me.Born == t.stop.Life", ""},

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Idempotency makes a transaction apply once among all those that have its user and its key. A fix's has no user.
+// Idempotency makes a transaction apply once among all those that have its user and its key.
 // A key that starts with keys.AutomaticKeyPrefix counts only among those that have its anchor too.
 type Idempotency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -36,8 +36,6 @@ type Idempotency struct {
 	Trace []byte `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	// Conditions that fail leave no receipt, so the key is still free for the transaction that its sender computes next.
 	ForgetFailure bool `protobuf:"varint,5,opt,name=forget_failure,json=forgetFailure,proto3" json:"forget_failure,omitempty"`
-	// Only for a fix: no copy can have been sent before this timestamp. If a receipt from then may have expired, the answer is TOO_OLD.
-	FirstSent     int64 `protobuf:"varint,6,opt,name=first_sent,json=firstSent,proto3" json:"first_sent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -105,13 +103,6 @@ func (x *Idempotency) GetForgetFailure() bool {
 		return x.ForgetFailure
 	}
 	return false
-}
-
-func (x *Idempotency) GetFirstSent() int64 {
-	if x != nil {
-		return x.FirstSent
-	}
-	return 0
 }
 
 // KeyReceipt is the record that a transaction with an idempotency key has been decided. It is stored under its anchor.
@@ -252,16 +243,14 @@ var File_idempotency_proto protoreflect.FileDescriptor
 
 const file_idempotency_proto_rawDesc = "" +
 	"\n" +
-	"\x11idempotency.proto\x12\x06ebb.v1\"\xb2\x01\n" +
+	"\x11idempotency.proto\x12\x06ebb.v1\"\x99\x01\n" +
 	"\vIdempotency\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
 	"user_added\x18\x03 \x01(\x03R\tuserAdded\x12\x14\n" +
 	"\x05trace\x18\x04 \x01(\fR\x05trace\x12%\n" +
-	"\x0eforget_failure\x18\x05 \x01(\bR\rforgetFailure\x12\x1d\n" +
-	"\n" +
-	"first_sent\x18\x06 \x01(\x03R\tfirstSent\"z\n" +
+	"\x0eforget_failure\x18\x05 \x01(\bR\rforgetFailureJ\x04\b\x06\x10\a\"z\n" +
 	"\n" +
 	"KeyReceipt\x12\x16\n" +
 	"\x06anchor\x18\x01 \x01(\fR\x06anchor\x12\x0e\n" +

@@ -19,8 +19,6 @@ func (m *Idempotency) decode(data []byte, borrow bool) error {
 			m.Trace = d.bytes()
 		case 5:
 			m.ForgetFailure = d.varint() != 0
-		case 6:
-			m.FirstSent = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -24,7 +24,6 @@ func (m *Idempotency) CloneVT() *Idempotency {
 	r := new(Idempotency)
 	r.UserAdded = m.UserAdded
 	r.ForgetFailure = m.ForgetFailure
-	r.FirstSent = m.FirstSent
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -131,11 +130,6 @@ func (m *Idempotency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FirstSent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstSent))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.ForgetFailure {
 		i--
@@ -316,9 +310,6 @@ func (m *Idempotency) SizeVT() (n int) {
 	}
 	if m.ForgetFailure {
 		n += 2
-	}
-	if m.FirstSent != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstSent))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -104,3 +104,17 @@ func (g *Group) Wait() {
 		g.idle.Wait(context.Background(), Forever)
 	}
 }
+
+// Await waits for work that reports its result by a callback, which may come from any task. ok is false if ctx ends first.
+func Await[T any](ctx context.Context, rt Runtime, start func(done func(T))) (_ T, ok bool) {
+	var result, none T
+	ended := rt.NewSignal()
+	start(func(r T) {
+		result = r
+		ended.Notify()
+	})
+	if !ended.Wait(ctx, Forever) {
+		return none, false
+	}
+	return result, true
+}

@@ -125,13 +125,8 @@ func (m *member) setNode(ctx context.Context, records *meta.DB, set *pb.SetNode)
 
 // split returns once the directory has had its chance to hear, so that a listing that follows shows the new range.
 func (m *member) split(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	var resp *pb.Response
-	answered := m.rt.NewSignal()
-	m.store.Submit(req, func(r *pb.Response) {
-		resp = r
-		answered.Notify()
-	})
-	if !answered.Wait(ctx, sched.Forever) {
+	resp, answered := sched.Await(ctx, m.rt, func(done func(*pb.Response)) { m.store.Submit(req, done) })
+	if !answered {
 		return nil, pb.Errorf(pb.Code_INTERRUPTED, "the split did not finish in time")
 	}
 	if resp.Error == nil && !m.metaDown.Load() {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/store"
+	"github.com/ebbkv/ebb/internal/storage/smallfile"
 )
 
 // What a data folder holds.
@@ -143,13 +144,7 @@ func (f *folder) makeDir(dir string) error {
 	return f.syncDir(parent)
 }
 
-func (f *folder) syncDir(dir string) error {
-	d, err := f.fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
-}
+func (f *folder) syncDir(dir string) error { return smallfile.SyncDir(f.fs, dir) }
 
 func (f *folder) read(name string, m pb.Stored) error {
 	_, err := f.readFormat(name, m)
@@ -164,14 +159,7 @@ func (f *folder) readFormat(name string, m pb.Stored) (format byte, err error) {
 	return f.decode(name, data, m)
 }
 
-func (f *folder) contents(name string) ([]byte, error) {
-	file, err := f.fs.Open(f.path(name))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
-}
+func (f *folder) contents(name string) ([]byte, error) { return smallfile.Read(f.fs, f.path(name)) }
 
 func frame(m marshaler) ([]byte, error) {
 	body, err := m.MarshalVT()
@@ -207,18 +195,7 @@ func (f *folder) write(name string, m marshaler) error {
 }
 
 func (f *folder) replace(name string, data []byte) error {
-	file, err := f.fs.Create(f.path(name+".new"), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := f.fs.Rename(f.path(name+".new"), f.path(name)); err != nil {
-		return err
-	}
-	return f.syncDir(f.dir)
+	return smallfile.Replace(f.fs, f.path(name), data)
 }
 
 type marshaler interface{ MarshalVT() ([]byte, error) }

@@ -23,10 +23,7 @@ func SketchOf(spans []*pb.Span) (k Sketch) {
 		if !keys.IsPoint(s) {
 			return Sketch{mask: math.MaxUint64}
 		}
-		one := SketchOfKey(s.Start)
-		if k.mask |= one.mask; len(spans) == 1 {
-			return one
-		}
+		k.Add(s.Start)
 	}
 	return k
 }

@@ -161,15 +161,11 @@ func (d *dedup) lookUpReceipt(q *Request, name receiptName) *lookup {
 		return &lookup{request: q, lead: d.r.lead, done: true, err: err}
 	}
 	mayBeLost := t.Attempt > 0 && d.r.gaps.mayHaveLost(t)
-	firstSent := t.Idempotency.FirstSent
-	mayHaveExpired := firstSent != 0 && firstSent < d.r.thresholds().OfKey([]byte(name.anchor))
 	return d.r.lead.lookups.lookUp(q, false, func(reader *mvcc.Reader, l *lookup) func() {
 		var receipt *pb.KeyReceipt
 		switch receipt, l.err = reader.Receipt([]byte(name.anchor), name.id[:]); {
 		case receipt == nil && l.err == nil && mayBeLost:
 			l.err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "an earlier try may have applied, and a recovery may have lost the receipt of its idempotency key")
-		case receipt == nil && l.err == nil && mayHaveExpired:
-			l.err = pb.Errorf(pb.Code_TOO_OLD, "an earlier copy may have applied, and the receipt of its idempotency key may have expired")
 		case receipt == nil:
 		case !bytes.Equal(receipt.Digest, keys.Digest(t)): // and not the sender's, or a copy with other adds would be told those keys' past
 			l.err = errKeyReused(receipt)

@@ -118,7 +118,8 @@ func start(env *Env, s state, index changes) (*Replica, error) {
 	if r.group.AloneIn(s.desc) && misfit {
 		return nil, ErrMisfit
 	}
-	return r, r.run(r.claimLog())
+	r.run(r.claimLog())
+	return r, nil
 }
 
 // claimLog tells the log that it need not keep what the replica has applied. So that state must have come from
@@ -128,12 +129,12 @@ func (r *Replica) claimLog() *raftlog.Group {
 }
 
 // Resume runs a stopped replica from the state that it has.
-func (r *Replica) Resume() error { return r.run(r.group.Log()) }
+func (r *Replica) Resume() { r.run(r.group.Log()) }
 
-func (r *Replica) run(log *raftlog.Group) error {
+func (r *Replica) run(log *raftlog.Group) {
 	r.stopped = false
 	r.Maintenance.check()
-	return r.group.Start(log, r.desc, r.applied.Index, r.applied.Term)
+	r.group.Start(log, r.desc, r.applied.Index)
 }
 
 // Stop ends the replica's work, for good or until Restore or Resume.
@@ -154,10 +155,10 @@ func (r *Replica) Restore(records []mvcc.Record) (err error) {
 		index, err = r.openIndex(record)
 		r.Changes.reset(index)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		r.run(r.claimLog())
 	}
-	return r.run(r.claimLog())
+	return err
 }
 
 // MayHaveUnappliedSplit reports whether a later descriptor shows a split that may be among the committed entries which the replica has yet to

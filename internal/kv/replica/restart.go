@@ -78,7 +78,7 @@ func (t Tokens) Void(rangeID uint64) {
 }
 
 // Recall makes the replica start over as after a restart of the node, with its token if it has one.
-func (r *Replica) Recall() error {
+func (r *Replica) Recall() {
 	running := !r.stopped
 	if running {
 		r.Stop()
@@ -86,9 +86,8 @@ func (r *Replica) Recall() error {
 	r.Closing.published = 0 // it may have been closed over writes that a revert has taken back
 	r.group.Recall(r.env.Tokens.of(r.desc, r.desc.Member(r.env.Node)))
 	if running {
-		return r.Resume()
+		r.Resume()
 	}
-	return nil
 }
 
 // AtStop returns the replica's entry in the record of a clean stop, or nil if it may have no token.

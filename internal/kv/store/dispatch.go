@@ -9,7 +9,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
@@ -56,26 +55,6 @@ func (s *Store) Submit(req *pb.Request, done func(*pb.Response)) {
 	if !queued {
 		done(s.notServing())
 	}
-}
-
-// await serves a request on this node's replica, and waits for the answer.
-func (l *loop) await(ctx context.Context, q *replica.Request) (*pb.Response, error) {
-	var response *pb.Response
-	answered := l.rt.NewSignal()
-	q.Clock = l.cfg.Clock.Now()
-	q.TimeoutMs = uint32(max(1, min(l.rt.Remaining(ctx), time.Hour).Milliseconds()))
-	q.Done = func(r *pb.Response) {
-		response = r
-		answered.Notify()
-	}
-	l.likelyStripe(q.Request).enqueue(q)
-	if !answered.Wait(ctx, sched.Forever) {
-		return nil, pb.Errorf(pb.Code_INTERRUPTED, "node %d did not finish the request in time", l.cfg.Node)
-	}
-	if response.Error != nil {
-		return nil, response.Error
-	}
-	return response, nil
 }
 
 // renewDirectory ends a turn.

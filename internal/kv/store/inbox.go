@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -200,4 +201,10 @@ func (l *loop) onLoop(f func()) error {
 		return l.notServing().Error
 	}
 	return nil
+}
+
+// tryOnLoop is onLoop for work that may fail.
+func (l *loop) tryOnLoop(f func() error) (err error) {
+	stopped := l.onLoop(func() { err = f() })
+	return cmp.Or(stopped, err)
 }

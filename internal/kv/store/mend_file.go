@@ -3,14 +3,13 @@ package store
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 	"io/fs"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/smallfile"
 )
 
 // The range that needs a mislaid record may be down for days. Meanwhile the replica that has it may leave, or be replaced from one that lacks it.
@@ -42,14 +41,10 @@ func (m *mender) forgetMislaid() { _ = m.cfg.FS.Remove(m.mislaidPath()) }
 func (m *mender) mislaidPath() string { return m.cfg.FS.PathJoin(m.cfg.Dir, mislaidFile) }
 
 func (m *mender) readMislaid() ([]*pb.SpanDelete, error) {
-	file, err := m.cfg.FS.Open(m.mislaidPath())
+	data, err := smallfile.Read(m.cfg.FS, m.mislaidPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
 	kept := new(pb.Mend)
@@ -61,21 +56,9 @@ func (m *mender) readMislaid() ([]*pb.SpanDelete, error) {
 
 func (m *mender) writeMislaid(records []*pb.SpanDelete) error {
 	data, _ := (&pb.Mend{Records: records}).MarshalVT() // generated marshalling has no failing path
-	next := m.mislaidPath() + ".new"
-	file, err := m.cfg.FS.Create(next, vfs.WriteCategoryUnspecified)
+	err := smallfile.Replace(m.cfg.FS, m.mislaidPath(), append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(data)), data...))
 	if err != nil {
-		return err
+		_ = m.cfg.FS.Remove(m.mislaidPath() + smallfile.Unfinished) // there may be none
 	}
-	_, err = file.Write(append(binary.BigEndian.AppendUint64(nil, xxhash.Sum64(data)), data...))
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = m.cfg.FS.Rename(next, m.mislaidPath())
-	}
-	if err != nil {
-		return errors.Join(err, m.cfg.FS.Remove(next))
-	}
-	dir, err := m.cfg.FS.OpenDir(m.cfg.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return err
 }

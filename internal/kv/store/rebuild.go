@@ -98,14 +98,14 @@ func rangesOf(parts []*pb.Rebuild_Part) (ranges []*pb.Range) {
 }
 
 // change runs f on the loop, between two commits of all that has been applied.
-func (s *Store) change(f func() error) (err error) {
-	stopped := s.loop.onLoop(func() {
+func (s *Store) change(f func() error) error {
+	return s.loop.tryOnLoop(func() (err error) {
 		s.loop.commit()
 		if err = f(); err == nil {
 			s.loop.commit()
 		}
+		return err
 	})
-	return cmp.Or(stopped, err)
 }
 
 func (s *Store) bequeath(id uint64, heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) (*replica.Replica, error) {

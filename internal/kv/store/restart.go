@@ -30,17 +30,14 @@ func (s *Store) newLife(why string) {
 	for r := range s.loop.replicas.all() {
 		r.Eraser.Reverted()
 	}
-	s.fail(s.loop.recallAll())
+	s.loop.recallAll()
 }
 
-func (l *loop) recallAll() error {
+func (l *loop) recallAll() {
 	for r := range l.replicas.all() {
 		l.replicas.touch(r)
-		if err := r.Recall(); err != nil {
-			return err
-		}
+		r.Recall()
 	}
-	return nil
 }
 
 // olderThan reports whether the log or the stored epoch is from before a record, as when only part of a folder is restored.
@@ -92,17 +89,17 @@ func (s *Store) keeperLife() uint64 {
 
 // takeTokens gives the loaded replicas what the last clean stop left them. The record counts only with the files that it
 // was written for: copying a backup over a folder can leave the newer record beside older files.
-func (s *Store) takeTokens(stop *pb.CleanStop) error {
+func (s *Store) takeTokens(stop *pb.CleanStop) {
 	behind := func(then *pb.StoppedReplica) bool {
 		r := s.loop.replicas.byID[then.Range]
 		return r == nil || !r.Has(then)
 	}
 	if stop == nil || slices.ContainsFunc(stop.Replicas, behind) {
-		return nil
+		return
 	}
 	s.shared.Tokens = replica.NewTokens(stop)
 	s.recallClocks(stop, s.wallAt(s.now()-s.leases.Uptime()).Sub(time.Unix(0, stop.Wall)))
-	return s.loop.recallAll()
+	s.loop.recallAll()
 }
 
 // prepareStop runs after the loop has ended, and before the log's last sync.
@@ -185,8 +182,8 @@ func (s *Store) waiting(found waiters) *pb.Waiting {
 
 // Trust lets the replicas that wait, and those still to come in this life, do without the nodes that an operator names.
 // If none waits, it does nothing.
-func (s *Store) Trust(word *pb.Trust) (refusal error) {
-	stopped := s.loop.onLoop(func() {
+func (s *Store) Trust(word *pb.Trust) error {
+	return s.loop.tryOnLoop(func() error {
 		var found waiters
 		for r := range s.loop.replicas.all() {
 			found.add(r)
@@ -196,20 +193,17 @@ func (s *Store) Trust(word *pb.Trust) (refusal error) {
 		switch {
 		case w == nil:
 		case word.GetLife() != s.boot:
-			refusal = pb.Errorf(pb.Code_CONFLICT, "node %d has restarted again since you looked at it; look again", s.cfg.Node)
+			return pb.Errorf(pb.Code_CONFLICT, "node %d has restarted again since you looked at it; look again", s.cfg.Node)
 		case len(unnamed) > 0:
-			refusal = pb.Errorf(pb.Code_CONFLICT, "node %d cannot reach %s either; look again", s.cfg.Node, text.Nodes(unnamed))
+			return pb.Errorf(pb.Code_CONFLICT, "node %d cannot reach %s either; look again", s.cfg.Node, text.Nodes(unnamed))
 		default:
 			s.cfg.Logger.Warn("an operator has vouched for this node's disk", "replicas", w.Replicas, "stopped", word.GetStopped())
 			s.state.Trust = &pb.Trust{Stopped: slices.Concat(s.state.Trust.GetStopped(), word.GetStopped())}
 			s.state.TrustedAt = s.now()
 			s.health.trusted.Store(true)
 		}
+		return nil
 	})
-	if stopped != nil {
-		return stopped
-	}
-	return refusal
 }
 
 // Trusted reports whether an operator has vouched for the disk in this life. It never blocks.

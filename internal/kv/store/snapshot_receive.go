@@ -222,7 +222,7 @@ func (s *snapshotReceiver) install(in *incoming) (err error) {
 	var refusal error
 	if errors.Is(err, mvcc.ErrNoRoomForSnapshot) {
 		if refusal, err = s.noRoom(), nil; old != nil {
-			stopped = s.loop.onLoop(func() { err = old.Resume() })
+			stopped = s.loop.onLoop(old.Resume)
 		}
 	} else if err == nil {
 		stopped = s.loop.onLoop(func() {

@@ -120,7 +120,7 @@ func (s *snapshotSender) sendSnapshot(t transfer) (index uint64, err error) {
 	}
 	var out *mvcc.Outgoing
 	var offer *pb.SnapshotChunk
-	stopped := s.loop.onLoop(func() {
+	err = s.loop.tryOnLoop(func() (err error) {
 		r := t.replica
 		if desc := r.Range(); r.Stopped() || consensus.Excludes(desc, t.to) {
 			err = r.NotLeader()
@@ -132,10 +132,8 @@ func (s *snapshotSender) sendSnapshot(t transfer) (index uint64, err error) {
 			s.chasers = append(s.chasers, &chaser{transfer: t, copying: true, match: offer.Index})
 			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
 		}
+		return err
 	})
-	if stopped != nil {
-		return 0, stopped
-	}
 	if err != nil {
 		return 0, err
 	}

@@ -227,7 +227,8 @@ func (s *Store) load() error {
 			return fmt.Errorf("loading range %d: %w", id, err)
 		}
 	}
-	return s.takeTokens(s.cfg.LastStop)
+	s.takeTokens(s.cfg.LastStop)
+	return nil
 }
 
 // Close stops the store and makes its state durable.

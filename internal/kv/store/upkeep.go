@@ -181,13 +181,11 @@ func (l *loop) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []by
 	}
 	var reader *mvcc.Reader
 	var estimate uint64
-	if stopped := l.onLoop(func() {
+	if err := l.tryOnLoop(func() (err error) {
 		estimate = r.Bytes()
 		reader, err = r.Reader()
-	}); stopped != nil {
-		return nil, 0, stopped
-	}
-	if err != nil {
+		return err
+	}); err != nil {
 		return nil, 0, err
 	}
 	// A range that is left full keeps a little room for later versions.
@@ -214,7 +212,15 @@ func (l *loop) split(ctx context.Context, key []byte, leftShare float32) error {
 	if err != nil {
 		return err
 	}
-	req := &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: key}}}
-	_, err = l.await(ctx, replica.NewRequest(req, 0, nil).WithHalf(id, leftShare))
-	return err
+	timeout := uint32(max(1, min(l.rt.Remaining(ctx), time.Hour).Milliseconds()))
+	req := &pb.Request{Clock: l.cfg.Clock.Now(), TimeoutMs: timeout, Op: &pb.Request_Split{Split: &pb.Split{Key: key}}}
+	response, answered := sched.Await(ctx, l.rt, func(done func(*pb.Response)) {
+		l.likelyStripe(req).enqueue(replica.NewRequest(req, 0, done).WithHalf(id, leftShare))
+	})
+	if !answered {
+		return pb.Errorf(pb.Code_INTERRUPTED, "node %d did not finish the request in time", l.cfg.Node)
+	} else if response.Error != nil {
+		return response.Error
+	}
+	return nil
 }

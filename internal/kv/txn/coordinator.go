@@ -185,14 +185,9 @@ func (c *Coordinator) newID() *pb.LockID {
 
 // local serves a request on this node's own replica, and waits for the answer.
 func (c *Coordinator) local(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	var response *pb.Response
-	answered := c.rt.NewSignal()
 	req.Clock, req.TimeoutMs = c.clock.Now(), milliseconds(c.rt.Remaining(ctx))
-	c.cfg.Local(req, func(r *pb.Response) {
-		response = r
-		answered.Notify()
-	})
-	if !answered.Wait(ctx, sched.Forever) {
+	response, answered := sched.Await(ctx, c.rt, func(done func(*pb.Response)) { c.cfg.Local(req, done) })
+	if !answered {
 		return nil, pb.Errorf(pb.Code_INTERRUPTED, "the transaction's range did not finish it in time")
 	}
 	if response.Error != nil {

@@ -42,7 +42,7 @@ func (g *Group) NextToPing(turn uint64) *lease.Peer {
 		_, late := f.peer.EchoTime(now)
 		return f.peer.Echoed(f.epoch()) >= turn || f.peer.Backs(f.epoch()) != 0 && f.peer.Pinged() >= turn && !late
 	}
-	if quorum(g.desc, expected) {
+	if QuorumOf(g.desc, expected) {
 		return nil
 	}
 	var best *lease.Peer
@@ -101,7 +101,7 @@ func (g *Group) PingAll(turn uint64, ping func(*lease.Peer)) (expected bool) {
 
 // HeardQuorumSince reports whether a quorum has answered heartbeats that left at or after a monotonic time.
 func (g *Group) HeardQuorumSince(since time.Duration) bool {
-	return quorum(g.desc, func(node uint32) bool {
+	return QuorumOf(g.desc, func(node uint32) bool {
 		if node == g.env.Node {
 			return true
 		}

@@ -110,12 +110,12 @@ func (g *Group) ExpectsElection() bool {
 
 // alone reports whether so many voters are silent that the rest make no quorum.
 func (g *Group) alone() bool {
-	return !quorum(g.desc, func(node uint32) bool { return node == g.env.Node || !g.otherOn(node).peer.Silent(g.now()) })
+	return !QuorumOf(g.desc, func(node uint32) bool { return node == g.env.Node || !g.otherOn(node).peer.Silent(g.now()) })
 }
 
 // Indispensable reports whether so many voters are silent that the rest make no quorum without this replica.
 func (g *Group) Indispensable() bool {
-	return !quorum(g.desc, func(node uint32) bool { return node != g.env.Node && !g.otherOn(node).peer.Silent(g.now()) })
+	return !QuorumOf(g.desc, func(node uint32) bool { return node != g.env.Node && !g.otherOn(node).peer.Silent(g.now()) })
 }
 
 // scheduleElection sets the first campaign. Members stand in turn, starting after the one that led.

@@ -87,7 +87,7 @@ type Group struct {
 	// onSync is raw's syncHandler.
 	onSync func()
 
-	applied, appliedTerm uint64
+	applied uint64
 	// state, term and lead mirror Raft's.
 	state raft.StateType
 	term  uint64
@@ -123,15 +123,14 @@ func New(env *Env, owner Owner, member *pb.Member, token Token) *Group {
 }
 
 // Start runs the group from a state machine's position: at first, and again after a snapshot.
-func (g *Group) Start(log *raftlog.Group, desc *pb.Range, applied, appliedTerm uint64) error {
-	g.log, g.applied, g.appliedTerm = log, applied, appliedTerm
+func (g *Group) Start(log *raftlog.Group, desc *pb.Range, applied uint64) {
+	g.log, g.applied = log, applied
 	g.raw = newRaftNode(g.id, desc, log, &g.changes, applied)
 	g.onSync = g.syncHandler(g.raw)
 	g.SetRange(desc)
 	g.observe()
 	g.scheduleElection(0)
 	g.owner.Wake()
-	return nil
 }
 
 // Stop silences the group, for good or until the next Start. Its support and its recall stand.

@@ -51,8 +51,8 @@ func reached(desc *pb.Range, value func(node uint32) int64) int64 {
 	return min(byMajorityWithout(desc.Swap.In), byMajorityWithout(desc.Swap.Out))
 }
 
-// quorum reports whether the voters for whose nodes has holds make a quorum.
-func quorum(desc *pb.Range, has func(node uint32) bool) bool {
+// QuorumOf reports whether the voters for whose nodes has holds make a quorum.
+func QuorumOf(desc *pb.Range, has func(node uint32) bool) bool {
 	return reached(desc, func(node uint32) int64 {
 		if has(node) {
 			return 1
@@ -60,9 +60,6 @@ func quorum(desc *pb.Range, has func(node uint32) bool) bool {
 		return 0
 	}) > 0
 }
-
-// QuorumOf is quorum, for those who judge a range from outside.
-func QuorumOf(desc *pb.Range, has func(node uint32) bool) bool { return quorum(desc, has) }
 
 // ProposeChange appends a change of one member. data is handed to Apply with it.
 func (g *Group) ProposeChange(kind raftpb.ConfChangeType, member uint64, data []byte) error {

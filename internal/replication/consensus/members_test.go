@@ -28,7 +28,7 @@ func TestQuorumsAreRafts(t *testing.T) {
 				for _, m := range desc.Members {
 					ballots[ID(m)] = has(m.Node)
 				}
-				if want := config.Voters.VoteResult(ballots) == raftquorum.VoteWon; quorum(desc, has) != want {
+				if want := config.Voters.VoteResult(ballots) == raftquorum.VoteWon; QuorumOf(desc, has) != want {
 					t.Fatalf("nodes %b of %v: a quorum is %v to Raft, and not here", set, desc, want)
 				}
 			}

@@ -45,8 +45,8 @@ func (n *raftNode) count(from uint64, granted bool) {
 	if _, counted := n.ballots[NodeOf(from)]; !counted {
 		n.ballots[NodeOf(from)] = granted
 	}
-	won := quorum(n.desc, func(node uint32) bool { return n.ballots[node] })
-	mayWin := quorum(n.desc, func(node uint32) bool {
+	won := QuorumOf(n.desc, func(node uint32) bool { return n.ballots[node] })
+	mayWin := QuorumOf(n.desc, func(node uint32) bool {
 		granted, counted := n.ballots[node]
 		return granted || !counted
 	})

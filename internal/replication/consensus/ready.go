@@ -68,7 +68,7 @@ func (g *Group) apply() (putOff bool) {
 		if putOff = g.state == raft.StateFollower && g.owner.PutsOff(data); putOff {
 			break
 		}
-		g.applied, g.appliedTerm, raw.applied = e.Index, e.Term, e.Index
+		g.applied, raw.applied = e.Index, e.Index
 		g.owner.Apply(e.Index, e.Term, data)
 		if g.raw != raw {
 			return false

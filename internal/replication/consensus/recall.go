@@ -171,7 +171,7 @@ func (g *Group) vouchedBy(holder uint64) bool {
 		return false // that life had been reverted with its memory when it stopped
 	}
 	return !slices.ContainsFunc(g.memberships(), func(desc *pb.Range) bool {
-		return !votesAs(desc, holder) || !quorum(desc, g.accounted)
+		return !votesAs(desc, holder) || !QuorumOf(desc, g.accounted)
 	})
 }
 

@@ -39,9 +39,7 @@ func restart(t *testing.T, desc *pb.Range, holder uint32) *restarted {
 		token = Token{Life: stoppedLife, Turn: stoppedTurn, Holders: []uint64{member(holder)}}
 	}
 	r.Group = New(old.env, idleOwner{}, desc.Members[0], token)
-	if err := r.Start(old.log, desc, 1, 1); err != nil {
-		t.Fatal(err)
-	}
+	r.Start(old.log, desc, 1)
 	r.env.Leases.Advance(r.now() + lease.Quiet)
 	return r
 }

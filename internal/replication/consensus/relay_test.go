@@ -66,9 +66,7 @@ func leaderless(t *testing.T, node uint32, l terms, committed int, wire *[]*pb.R
 		Random: func() uint64 { return 0 }, AfterSync: func(f func()) { f() },
 		Send: func(m *pb.RangeMessage) { *wire = append(*wire, m) },
 	}, idleOwner{}, &pb.Member{Node: node, Born: 1}, Token{})
-	if err := g.Start(log, desc, 1, 1); err != nil {
-		t.Fatal(err)
-	}
+	g.Start(log, desc, 1)
 	g.election.precedence.over = true
 	return g
 }

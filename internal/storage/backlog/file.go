@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/smallfile"
 )
 
 // The format of a file. Fixed fields are little-endian. A change of format takes another suffix.
@@ -146,15 +147,7 @@ func (w *writer) finish() (err error) {
 	}
 	w.data = le.AppendUint32(le.AppendUint32(w.data, uint32(len(w.runs))), crc32.Checksum(w.data, castagnoli))
 	fs, dir := w.file.fs, w.file.fs.PathDir(w.file.path)
-	return errors.Join(w.flush(), w.out.Sync(), syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)))
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(w.flush(), w.out.Sync(), smallfile.SyncDir(fs, dir), smallfile.SyncDir(fs, fs.PathDir(dir)))
 }
 
 // readIndex returns the file's runs, or none if its index is not intact.

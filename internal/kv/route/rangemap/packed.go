@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // Packed routes are entries that follow on from each other. Each has, as varints or as bytes after their length:
@@ -82,10 +83,10 @@ func (m *Map[N]) LearnPacked(packed []byte, yields func(*N) bool) (covered *pb.S
 
 // unpack fills an empty list, so that it covers all keys.
 func (l *list) unpack(packed []byte) error {
-	in := reader{rest: packed}
-	for key := []byte(nil); len(in.rest) > 0; {
-		shared, suffix, r, node, term := in.number(), in.bytes(), record(in.bytes()), in.number(), in.number()
-		if in.failed || shared > uint64(len(key)) || len(r) > 0 && !r.valid() || len(l.data) > 2*packedBytes ||
+	in := rows.Fields{Rest: packed}
+	for key := []byte(nil); len(in.Rest) > 0; {
+		shared, suffix, r, node, term := in.Uvarint(), in.Bytes(), record(in.Bytes()), in.Uvarint(), in.Uvarint()
+		if in.Malformed || shared > uint64(len(key)) || len(r) > 0 && !r.valid() || len(l.data) > 2*packedBytes ||
 			len(l.slots) > 0 && bytes.Compare(suffix, key[shared:]) <= 0 {
 			return errMalformed
 		}
@@ -99,30 +100,4 @@ func (l *list) unpack(packed []byte) error {
 	}
 	l.add(nil, nil, 0)
 	return nil
-}
-
-// reader takes fields from the front of rest.
-type reader struct {
-	rest   []byte
-	failed bool
-}
-
-func (r *reader) number() uint64 {
-	number, n := protowire.ConsumeVarint(r.rest)
-	r.skip(n)
-	return number
-}
-
-func (r *reader) bytes() []byte {
-	field, n := protowire.ConsumeBytes(r.rest)
-	r.skip(n)
-	return field
-}
-
-func (r *reader) skip(n int) {
-	if n < 0 {
-		r.failed = true
-	} else {
-		r.rest = r.rest[n:]
-	}
 }
