@@ -126,7 +126,24 @@ func onlyCheck(resp *pb.Response, err error) (Check, error) {
 //
 // Declaring the same check again changes nothing, so a service may do that each time it starts. With other settings for
 // freezing it changes those, and passes the check to the caller. With other keys or another rule, the name gives ErrConflict.
-func (cs Checks) Add(ctx context.Context, s CheckSettings) (_ Check, err error) {
+func (cs Checks) Add(ctx context.Context, s CheckSettings) (Check, error) {
+	c, err := s.message()
+	if err != nil {
+		return Check{}, err
+	}
+	return onlyCheck(cs.c.ask(ctx, &pb.Request{Op: &pb.Request_AddCheck{AddCheck: &pb.AddCheck{Check: c}}}))
+}
+
+// Validate returns the error that Add would give for the settings' shape. It does not compile their expressions.
+func (cs Checks) Validate(ctx context.Context, s CheckSettings) error {
+	c, err := s.message()
+	if err != nil {
+		return err
+	}
+	return failure(ctx, keys.CheckDeclaration(c))
+}
+
+func (s CheckSettings) message() (_ *pb.Check, err error) {
 	c := &pb.Check{
 		Name: s.Name, Rule: &pb.CheckRule{Require: s.Require}, FreezeAfter: s.FreezeAfter, FreezeFor: wireDuration(s.FreezeFor),
 		FreezeUntagged: s.FreezeUntagged, AcceptExisting: s.AcceptExisting,
@@ -136,16 +153,14 @@ func (cs Checks) Add(ctx context.Context, s CheckSettings) (_ Check, err error) 
 	}
 	for _, t := range s.Terms {
 		if len(t.Prefix) == 0 {
-			return Check{}, errorf(ErrInvalid, "the term `%.200s` has no prefix", t.Amount)
+			return nil, errorf(ErrInvalid, "the term `%.200s` has no prefix", t.Amount)
 		}
 		c.Rule.Terms = append(c.Rule.Terms, &pb.CheckRule_Term{Prefix: t.Prefix, Amount: t.Amount, Group: t.Group})
 	}
 	if c.Spans = keys.SpansOfTerms(c.Rule.Terms); len(s.Spans) > 0 {
-		if c.Spans, err = wireSpans(s.Spans); err != nil {
-			return Check{}, err
-		}
+		c.Spans, err = wireSpans(s.Spans)
 	}
-	return onlyCheck(cs.c.ask(ctx, &pb.Request{Op: &pb.Request_AddCheck{AddCheck: &pb.AddCheck{Check: c}}}))
+	return c, err
 }
 
 // Get returns one check.

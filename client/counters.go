@@ -27,19 +27,28 @@ func (c *Client) DeclareCounters(ctx context.Context, change CounterChange) (Pol
 	if open, err := c.reached(ctx, pb.GateCounters); !open {
 		return Policy{}, cmp.Or[error](err, errorf(ErrUnavailable, "counters can be declared only once every node runs this release; until then each repair answers with --leave and --no-counters"))
 	}
-	if len(change.Add) > 0 {
-		for row, err := range c.Scan(ctx, each(change.Add, Prefix), ScanOptions{At: AsOfNow}).All() {
-			if err == nil {
-				_, err = counterValue(row)
-			}
-			if err != nil {
-				return Policy{}, err
-			}
-		}
+	if err := change.CheckValues(ctx, c); err != nil {
+		return Policy{}, err
 	}
 	configure := &pb.Configure{Counters: change.Add, StopCounting: change.Remove, NoCounters: change.None}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: configure}})
 	return policyOf(resp.GetPolicy()), err
+}
+
+// CheckValues returns ErrInvalid if a key under a prefix of Add holds no whole number, as DeclareCounters would.
+func (change CounterChange) CheckValues(ctx context.Context, c *Client) error {
+	if len(change.Add) == 0 {
+		return nil
+	}
+	for row, err := range c.Scan(ctx, each(change.Add, Prefix), ScanOptions{At: AsOfNow}).All() {
+		if err == nil {
+			_, err = counterValue(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func counterValue(row Row) (int64, error) {

@@ -347,9 +347,14 @@ func (c *Client) CancelRewind(ctx context.Context, id uint64) (Rewind, error) {
 
 // Rewinds lists every rewind there has been, newest first.
 func (c *Client) Rewinds(ctx context.Context) iter.Seq2[Rewind, error] {
+	return RewindsBefore(ctx, c, 0)
+}
+
+// RewindsBefore is Client.Rewinds for the ids below one. Unless that is 0, a start that is under way may yet add to the list.
+func RewindsBefore(ctx context.Context, c *Client, id uint64) iter.Seq2[Rewind, error] {
 	return func(yield func(Rewind, error) bool) {
 		// Ids start at 1, so nothing comes before it.
-		for before := uint64(0); before != 1; {
+		for before := id; before != 1; {
 			resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListRewinds{ListRewinds: &pb.ListRewinds{Before: before, Limit: rewindsPage}}})
 			if err != nil {
 				yield(Rewind{}, err)

@@ -129,6 +129,26 @@ func TestAppliedPreviewReportsAndBoundsWhatChangedSides(t *testing.T) {
 	}
 }
 
+func TestPreviewLimitsDiscardsToTwiceItsOwn(t *testing.T) {
+	s := newSpace(t, c)
+	plan := s.repairOf(s.set("app", map[int]string{0: "good"}), "bad")
+	plan.Dependents = client.UndoDependents
+	s.set("bad", map[int]string{0: "bad"})
+	pay := func(times int) {
+		for range times {
+			s.set("app", map[int]string{0: "paid"})
+		}
+	}
+	pay(3)
+	previewed := s.preview(plan).Plan
+	s.same(previewed.MaxDiscards != nil && *previewed.MaxDiscards == 6, true)
+	pay(4)
+	_, err := s.Rewind(ctx, previewed)
+	s.fails(err, client.ErrRefused)
+	plan.MaxDiscards = new(uint64(7))
+	s.same(*s.preview(plan).Plan.MaxDiscards, 7)
+}
+
 func TestAppliedPlainPreviewCountsLaterWrites(t *testing.T) {
 	s := newSpace(t, c)
 	to := s.set("app", map[int]string{0: "good"})

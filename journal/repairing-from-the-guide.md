@@ -14,8 +14,15 @@ No payment was lost, and the numbers had no gap. The guide's program was written
 
 ## What misled
 
-- `activity` ends by offering a rewind, in both of the first two incidents. In the first, its preview was refused, advised wider spans and named no fix. That way leads to 1,099 deleted invoices. The guide now says to choose first. The command's advice is unchanged.
+- `activity` ends by offering a rewind, in both of the first two incidents. In the first, its preview was refused, advised wider spans and named no fix. That way leads to 1,099 deleted invoices. The guide now says to choose first. The refused preview now says what it would delete, and offers the fix first.
 - A draft's preview ends "To commit it: ebb fix --apply ID", which would have left 57 invoices wrong. The guide now says why the program must commit.
 - For old damage, step 1 led straight to the restore, past the declaring of counters. Step 3's `diff` is refused there.
 - The restore warned that it "raises the numbers that have fallen since the backup: "seq/t07" from 4184 to 2", which reads as lowering one. The numbers now follow "fallen".
 - The guide named a reused invoice number as something to mend after a restore, but not a balance that had started again.
+
+## Confirming twice
+
+Six tabs that confirmed one plan at once started six fixes, or three to six rewinds: each looked for an earlier job before any had been recorded. One form that was sent six times started one, by its token.
+
+The first try gave all previews of a plan one token, until another job had started. But a second tab could then not start the plan after the first had cancelled it, and tokens are kept by user.
+Now forms take turns on their node, and look again in their turn. That listing must not void tickets, or two forms would void each other's. Forms on different nodes still race. Ending that needs a start that is conditional on the last job's id.

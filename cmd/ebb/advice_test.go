@@ -95,3 +95,12 @@ func TestAdviceKeepsRowsThatWereWrongFromTheStart(t *testing.T) {
 		s.run("ebb %s --all --only-tag v2 --dry-run", repair).says("It DELETES 2 keys", "--set", "with a draft").lacks("revert only those fields")
 	}
 }
+
+func TestActivityLeadsToTheFixOfInvoicesThatWereWrongFromTheStart(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	from := s.now()
+	s.run(`sleep 1; ebb txn --tag v2 put index/1 1 put invoice/1 '{"tax": 9}'`) // a tag in the chart's first column is not new
+	rewind := s.run("ebb activity --prefix invoice/ --bucket 1s --from %s", from).suggested("ebb rewind")
+	s.exits(2, "%s", rewind).says("It DELETES 1 key", "ebb fix --prefix invoice/ --only-tag v2", "--set", "with a draft")
+}

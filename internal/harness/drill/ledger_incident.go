@@ -49,9 +49,6 @@ func (l *ledgerDrill) incident(ctx context.Context) error {
 		}
 		defer preview.Close()
 		previewed = preview.Plan
-		// The preview's limit is twice what it found, but good payments go on building on the damage for as long as
-		// the rewind takes. The audit checks each discarded transaction against the journal instead.
-		previewed.MaxDiscards = nil
 		l.tell("The preview took %s: %s.", report.Duration(r.PreviewS), describeAccount(preview.Account))
 	}
 	if l.Untagged {
@@ -59,6 +56,9 @@ func (l *ledgerDrill) incident(ctx context.Context) error {
 			return fmt.Errorf("auditing the preview: %w", err)
 		}
 	}
+	// The preview's limit is twice what it found, but good payments go on building on the damage for as long as
+	// the rewind takes. The audit checks each discarded transaction against the journal instead.
+	previewed.MaxDiscards = nil
 	repair, err := l.rewind(ctx, report.Rewind, &r.RewindS, "Repaired it", previewed)
 	r.Filtered, r.DamagedRanges, r.DamagedSpans, r.RepairS = true, repair.Ranges, 1, r.PreviewS+r.RewindS
 	if err == nil {

@@ -69,6 +69,17 @@ func TestThreeWorkersStageAndAuditOneLedger(t *testing.T) {
 	}
 }
 
+func TestLedgerLiftsTheSavedPreviewsLimitOnDiscards(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	c.Client, c.Ledger, c.Paid = connect(t, devtest.Start(t, devcluster.Options{Nodes: 1})), true, 0.05
+	c.Untagged, c.Dependents = true, client.UndoDependents
+	mustPass(t, c)
+	if r, err := c.Client.GetRewind(t.Context(), 1); err != nil || r.Audit == nil || r.MaxDiscards != nil {
+		t.Errorf("the repair is %+v (%v)", r, err)
+	}
+}
+
 func TestLedgerRepairsUntaggedDamageAfterAuditingThePreview(t *testing.T) {
 	t.Parallel()
 	c := smallLedger(t)

@@ -104,6 +104,31 @@ func TestConsoleFormWithAVoidTicketIsCheckedAgain(t *testing.T) {
 	}
 }
 
+func TestConsoleFormsThatBothHoldTicketsStartOneJob(t *testing.T) {
+	t.Parallel()
+	a := start(t, false, devcluster.Options{Nodes: 1})
+	good := decode[struct{ At string }](t, a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"good"}]}`), http.StatusOK)).At
+	a.want(a.do("POST", "/v1/txn", `{"then":[{"put":"a/1","value":"bad"}]}`), http.StatusOK)
+	fields := "prefix=a/&reason=race&confirm=a/&at=" + good
+	addresses := []string{"/console/rewinds", "/console/rewinds"}
+	for i := range addresses { // without the preview's time it lists no jobs, as if both listings had come before both tickets
+		for !strings.Contains(addresses[i], "&ticket=") {
+			var status int
+			if status, addresses[i] = a.deliver(a.form(addresses[i], fields+"&nonce=0")); status != http.StatusTemporaryRedirect {
+				t.Fatalf("a form without a ticket got %d", status)
+			}
+		}
+	}
+	for i, address := range addresses {
+		answer, err := http.DefaultClient.Do(a.form(address, fmt.Sprint(fields, "&previewed=", good, "&nonce=", i)))
+		check(t, err)
+		check(t, answer.Body.Close())
+		if page := answer.Request.URL.Path; page != "/console/rewinds/1" {
+			t.Errorf("a form led to %s", page)
+		}
+	}
+}
+
 func TestConsoleFormChangesNoFreezeAfterAListingWithoutIt(t *testing.T) {
 	t.Parallel()
 	a := start(t, false, devcluster.Options{Nodes: 1})

@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"iter"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/kv/route"
@@ -63,27 +66,73 @@ func (v *visit) started(job client.Rewind, plan link) {
 	v.redirect(v.jobLink(job.ID))
 }
 
-// showEarlier leads to a job that has carried out the form's plan since its preview, or is doing so, and reports whether there is one.
-// The form is then stale or sent twice, as when two people confirm one preview.
-func (v *visit) showEarlier(previewed client.Timestamp, same func(client.Rewind) bool) (bool, error) {
-	// A form that brings a ticket was checked as that was issued, and a listing now would void it.
-	if relay := route.TicketRelayOf(v.ctx); previewed == 0 || relay != nil && relay.Held != 0 {
-		return false, nil
+// startOnce starts a form's job, unless one has carried out its plan since its preview, or is doing so, and leads to whichever it is.
+// The form is then stale, as when two people confirm one preview. Forms with one phrase take turns, so each sees the others' jobs.
+func (v *visit) startOnce(plan link, previewed client.Timestamp, same func(client.Rewind) bool, start func() (client.Rewind, error)) error {
+	var earlier uint64
+	var err error
+	// A whole listing waits for the tickets that are out, and then voids them. So it holds no turn, and a form with a ticket has had it.
+	if relay := route.TicketRelayOf(v.ctx); relay == nil || relay.Held == 0 {
+		earlier, err = earlierJob(v.db.Rewinds(v.ctx), previewed, same)
+	}
+	if earlier == 0 && err == nil {
+		leave, err := v.starts.enter(v.ctx, v.Param("confirm"))
+		if err != nil {
+			return err
+		}
+		defer leave()
+		if earlier, err = earlierJob(client.RewindsBefore(v.ctx, v.db, math.MaxInt64), previewed, same); err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return err
+	} else if earlier != 0 {
+		v.redirect(v.jobLink(earlier).With("again", "1"))
+		return nil
+	}
+	job, err := start()
+	if err == nil {
+		v.started(job, plan)
+	}
+	return err
+}
+
+// starts has, by its phrase, a channel for each form that is starting a job. That is closed once it has.
+type starts struct{ busy sync.Map }
+
+func (s *starts) enter(ctx context.Context, phrase string) (leave func(), _ error) {
+	for mine := make(chan struct{}); ; {
+		other, taken := s.busy.LoadOrStore(phrase, mine)
+		if !taken {
+			return func() { s.busy.Delete(phrase); close(mine) }, nil
+		}
+		select {
+		case <-other.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// earlierJob returns the id of a job that has carried out a plan since its preview, or is doing so, or else 0.
+func earlierJob(jobs iter.Seq2[client.Rewind, error], previewed client.Timestamp, same func(client.Rewind) bool) (uint64, error) {
+	if previewed == 0 {
+		return 0, nil
 	}
 	undone, searched := map[uint64]bool{}, 0
-	for r, err := range v.db.Rewinds(v.ctx) { // newest first
+	for r, err := range jobs { // newest first
 		switch searched++; {
 		case err != nil || searched > searchedRewinds:
-			return false, err
+			return 0, err
 		case r.Committed() && r.At <= previewed, r.Ended() && !r.Committed():
 		case same(r) && (!undone[r.ID] || r.Undoes != 0):
-			v.redirect(v.jobLink(r.ID).With("again", "1"))
-			return true, nil
+			return r.ID, nil
 		case r.Committed() && !undone[r.ID]:
 			undone[r.Undoes] = true
 		}
 	}
-	return false, nil
+	return 0, nil
 }
 
 func (v *visit) sameRewind(r client.Rewind, plan client.RewindPlan) bool {

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -72,6 +73,9 @@ func (v *visit) previewCheck() error {
 		return v.add("hint", "Say what must hold. A preview tries it on the data, and changes nothing.")
 	}
 	s, err := v.checkSettings()
+	if err == nil {
+		err = client.ChecksOf(v.db).Validate(v.ctx, s)
+	}
 	if err != nil {
 		return err
 	}
@@ -109,7 +113,7 @@ func (v *visit) tryCheck(s client.CheckSettings) (tried []string, failing bool, 
 	}
 	at := client.AsOfNow
 	for _, t := range s.Terms {
-		totals, err := v.db.Aggregate(v.ctx, []client.Span{client.Prefix(t.Prefix)}, at, client.Aggregate{Sum: t.Amount, SkipUnjudged: true})
+		totals, err := v.tryTerm(t, at)
 		if err != nil {
 			return nil, false, err
 		}
@@ -119,6 +123,21 @@ func (v *visit) tryCheck(s client.CheckSettings) (tried []string, failing bool, 
 		}
 	}
 	return tried, failing, nil
+}
+
+// tryTerm totals a term. A row counts as unjudged for its group too, unless the groups are too many to list.
+func (v *visit) tryTerm(t client.CheckTerm, at client.Timestamp) (client.Totals, error) {
+	spans, sum := []client.Span{client.Prefix(t.Prefix)}, client.Aggregate{Sum: t.Amount, SkipUnjudged: true}
+	totals, err := v.db.Aggregate(v.ctx, spans, at, sum)
+	if sum.GroupBy = t.Group; err != nil || t.Group == "" {
+		return totals, err
+	}
+	grouped, err := v.db.Aggregate(v.ctx, spans, totals.At, sum)
+	if errors.Is(err, client.ErrLimit) {
+		return totals, nil
+	}
+	totals.Unjudged = grouped.Unjudged
+	return totals, err
 }
 
 func (v *visit) addCheck() error {
@@ -175,6 +194,9 @@ func (v *visit) counters() error {
 		shown := map[string]any{"Declared": spans, "Answered": policy.CountersAnswered(), "Phrase": phrase, "Form": v.Link("", "counter", "none"), "Allowed": v.admin}
 		if phrase == "" {
 			return shown, nil
+		}
+		if err := change.CheckValues(v.ctx, v.db); err != nil {
+			return nil, err
 		}
 		spans = nil
 		for _, prefix := range change.Add {

@@ -86,6 +86,9 @@ func (v *visit) previewFix() error {
 	}
 	switch named := len(v.Link("", "prefix", "key", "range", "all").query) > 0; {
 	case v.Param("preview") != "":
+		if v.showCommitted(v.Param("preview")) {
+			return nil
+		}
 	case v.Param("how") == "set" && (!named || len(v.Params("set")) == 0):
 		return v.add("hint", "Say which keys, and what to set, such as tax=int(value.net / 5). A preview changes nothing.")
 	case v.Param("how") == "" || !named:
@@ -218,15 +221,9 @@ func (v *visit) startFix() error {
 	if plan.Reason, err = v.confirmedReason(words); err != nil {
 		return err
 	}
-	if sent, err := v.showEarlier(plan.At, func(r client.Rewind) bool { return v.sameFix(r, plan) }); sent || err != nil {
-		return err
-	}
 	plan.Token = v.token(fixLink(plan))
-	job, err := v.db.Fixes().Start(v.ctx, plan)
-	if err == nil {
-		v.started(job, fixLink(plan))
-	}
-	return err
+	return v.startOnce(fixLink(plan), plan.At, func(r client.Rewind) bool { return v.sameFix(r, plan) },
+		func() (client.Rewind, error) { return v.db.Fixes().Start(v.ctx, plan) })
 }
 
 // plannedFix lists the keys of a preview, as of its snapshot.

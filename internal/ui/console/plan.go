@@ -30,6 +30,8 @@ func (v *visit) preview() error {
 		if _, err := v.db.Fixes().Saved(v.ctx, id); err == nil {
 			v.redirect(v.Here().To("fix"))
 			return nil
+		} else if v.showCommitted(id) {
+			return nil
 		}
 	}
 	named := len(v.Link("", "prefix", "key", "range", "all").query) > 0
@@ -234,13 +236,7 @@ func (v *visit) start() error {
 	if plan.Seen, err = v.seen(); cmp.Or(err, badTime) != nil {
 		return cmp.Or(err, badTime)
 	}
-	if sent, err := v.showEarlier(previewed, func(r client.Rewind) bool { return v.sameRewind(r, plan) }); sent || err != nil {
-		return err
-	}
 	plan.Token = v.token(planLink(plan))
-	job, err := v.db.StartRewind(v.ctx, plan)
-	if err == nil {
-		v.started(job, planLink(plan))
-	}
-	return err
+	return v.startOnce(planLink(plan), previewed, func(r client.Rewind) bool { return v.sameRewind(r, plan) },
+		func() (client.Rewind, error) { return v.db.StartRewind(v.ctx, plan) })
 }

@@ -20,9 +20,33 @@ func (v *visit) view() (*client.View, error) {
 	}
 	after := func(path string) link { return v.Carry(path, "at").With("after", id) }
 	return view, v.add("afterRewind", map[string]any{
-		"ID": id, "At": v.moment(view.At()), "Real": v.withoutPreview(view.At()),
+		"ID": id, "Job": v.jobOfPreview(id), "At": v.moment(view.At()), "Real": v.withoutPreview(view.At()),
 		"Data": after("data"), "Totals": after("totals"), "Changes": after("diff"), "Commit": v.Link("rewind").With("preview", id),
 	})
+}
+
+// jobOfPreview links to the job that has carried out a saved preview's plan, or is doing so. It is nil if there is none,
+// or if that cannot be told: confirming looks again.
+func (v *visit) jobOfPreview(id string) *link {
+	var job uint64
+	if fix, err := v.db.Fixes().Saved(v.ctx, id); err == nil {
+		job, _ = earlierJob(v.db.Rewinds(v.ctx), fix.Plan.At, func(r client.Rewind) bool { return v.sameFix(r, fix.Plan) })
+	} else if rewind, err := v.db.SavedPreview(v.ctx, id); err == nil {
+		job, _ = earlierJob(v.db.Rewinds(v.ctx), rewind.At, func(r client.Rewind) bool { return v.sameRewind(r, rewind.Plan) })
+	}
+	if job == 0 {
+		return nil
+	}
+	return new(v.jobLink(job))
+}
+
+// showCommitted leads to that job, and reports whether there is one.
+func (v *visit) showCommitted(id string) bool {
+	job := v.jobOfPreview(id)
+	if job != nil {
+		v.redirect(job.With("again", "1"))
+	}
+	return job != nil
 }
 
 // withoutPreview returns the address of what the page shows, as it really was at a preview's moment.

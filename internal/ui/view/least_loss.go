@@ -70,7 +70,12 @@ func goodWriters(p *client.Preview) string {
 // FixesInstead returns the fixes that may lose less than a rewind or an undo, the likeliest first. The outcome's plan must have its To.
 // p is its preview, or nil once it has committed. They are not previewed, which would take longer than the rewind.
 func FixesInstead(ctx context.Context, db *client.Client, o Outcome, p *client.Preview) (all []FixAlternative) {
-	if o.Plan.Undo == 0 && o.Plan.Filter.Empty() || p != nil && p.Refusal != nil {
+	switch refused := p != nil && p.Refusal != nil; {
+	case o.Plan.Undo == 0 && o.Plan.Filter.Empty(), refused && (o.Plan.Undo != 0 || o.Account.Outside == 0):
+		return nil
+	case refused && p.Total.Deleted > 0: // it would also with the wider spans that it needs
+		return []FixAlternative{keepCreated(o.Plan, p.Total.Deleted)}
+	case refused:
 		return nil
 	}
 	revert, reverts := revertInstead(ctx, db, o)
