@@ -120,10 +120,8 @@ func TestConsoleFormsThatBothHoldTicketsStartOneJob(t *testing.T) {
 		}
 	}
 	for i, address := range addresses {
-		answer, err := http.DefaultClient.Do(a.form(address, fmt.Sprint(fields, "&previewed=", good, "&nonce=", i)))
-		check(t, err)
-		check(t, answer.Body.Close())
-		if page := answer.Request.URL.Path; page != "/console/rewinds/1" {
+		// The job's page is not fetched, since it could void the other ticket.
+		if _, page := a.deliver(a.form(address, fmt.Sprint(fields, "&previewed=", good, "&nonce=", i))); !strings.HasPrefix(page, "/console/rewinds/1?") {
 			t.Errorf("a form led to %s", page)
 		}
 	}

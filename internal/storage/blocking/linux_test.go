@@ -120,3 +120,14 @@ func TestThreadWritesAndSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteThatFailsAgainIsReported(t *testing.T) {
+	f, err := FS.Create(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if throughThread(t, f, Piece{bytes.Clone([]byte("ab")), 3}, Piece{bytes.Clone([]byte("cde")), -1}).Finish() == nil {
+		t.Error("a write at a negative offset succeeded")
+	}
+}
