@@ -117,3 +117,18 @@ So [the slower healing of starved nodes](callers-that-hang-up.md#with-deadlines-
 - **The cores are half idle.** A node works 0.75 s of two cores' 1.4. Fresh pages can be read only by their leaders, so the node with the heaviest ranges ends each step.
 - **On 300 nodes,** each of the ten rounds still waits for its slowest machine, and the look-up sends every node the exceptions' timestamps: about 25 MB from one node, by calculation.
   Staging is still one request for each range, and 3,400 of them took 300 to 460 ms from one busy node. One for each node needs a new message.
+
+## Measured again, at `e34b4ed9`
+
+By then a repair had twice as many reads in flight, pages could be asked of other replicas, and the commit had changed. These are three runs in turn with release 0.5.0, on a machine that was slower than the one above.
+
+| | `e34b4ed9`, with counters declared | 0.5.0 |
+|---|---|---|
+| Activity, preview and rewind, s | 0.88, 0.89, 0.73 | 1.29, 1.37, 1.20 |
+| The rewind's stall inside the spans, ms | 27, 20, 28 | 18, 22, 15 |
+| The incident's p99, ms | 9.3, 9.6, 8.5 | 9.0, 9.3, 8.1 |
+| Undo, s | 0.64, 0.71, 0.55 | 0.89, 0.95, 0.91 |
+| A node's peak memory, MiB | 592, 525, 568 | 393, 437, 436 |
+| The p99 in the calm before it, ms | 12.7, 10.8, 5.6 | 3.5, 3.6, 3.5 |
+
+The ratio is still 0.68, so those changes cost nothing here. **The last two rows are worse, and were not traced.** The two builds' benchmarks differ in their set-up: the new one waits 2 s for the counters, and its nodes make their ballast again.

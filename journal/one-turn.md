@@ -103,3 +103,8 @@ A memtable of our own could now save at most the 3% that insertions take. One lo
 
 - I expected the gain in the direct write, and none in handing the sync over. Whole clusters seemed to agree: 0.97, 1.06 and 1.02. Only switching within one cluster showed the opposite.
 - I took the drill's cost for the 64 stripes. It is nearly as high with one.
+
+## Everything together, at `5c9e9f16`
+
+Three runs beside release 0.5.0 on an idle machine, with the shorter commit as it shipped. CPU was 0.88, 0.94 and 0.98 of 0.5.0's on three nodes, and 0.88, 0.89 and 0.86 on twelve.
+With a disk that pauses, a put's p99 was 7.4, 7.5 and 7.8 ms, against 7.1, 7.3 and 7.7. So the 18 against 13 that a crowded machine had shown was not confirmed, though it is 2 to 4% higher in every pair.
