@@ -70,8 +70,9 @@ func (p Policy) leaving() *pb.Settings {
 	return &pb.Settings{AlwaysLeave: p.AlwaysLeave, CountersNamed: p.CountersNamed, Counters: p.Counters, NoCounters: p.NoCounters}
 }
 
-// AdvanceCounters adds n to every counter that exists, and returns how many that is. Do so after a whole restore or a recovery, which may
-// have lost draws whose numbers are in use elsewhere. It takes several transactions. After an error, run it again: that only skips more numbers.
+// AdvanceCounters adds n to every counter, and returns how many that is. A deleted one comes back as a key. Do so after a whole restore
+// or a recovery, which may have lost draws whose numbers are in use elsewhere.
+// It takes several transactions. After an error, run it again: that only skips more numbers.
 func (c *Client) AdvanceCounters(ctx context.Context, n int64) (advanced int, err error) {
 	if n <= 0 {
 		return 0, errorf(ErrInvalid, "counters can only be moved ahead, by a number above zero")
@@ -91,7 +92,9 @@ func (c *Client) AdvanceCounters(ctx context.Context, n int64) (advanced int, er
 		advanced, adds = advanced+len(adds), nil
 		return nil
 	}
-	for row, err := range c.Scan(ctx, policy.CounterSpans(), ScanOptions{At: AsOfNow}).All() {
+	withDeleted := &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{KeysOnly: true, DeletedCounters: true}}}
+	counters := Listing[Row]{unpack: unpackRows, pages: c.pages(ctx, query{spans: policy.CounterSpans(), at: AsOfNow, kind: withDeleted})}
+	for row, err := range counters.All() {
 		if adds = append(adds, Add(row.Key, n)); err == nil && len(adds) == batch {
 			err = flush()
 		}

@@ -132,15 +132,17 @@ func (c *Client) Users(ctx context.Context) ([]User, error) {
 	return each(resp.GetUsers().GetUsers(), userOf), err
 }
 
-// Reach is the keys that a user may change. Each list is in order, and its spans do not overlap.
+// Reach is the keys that a user may change, and some that it may read. Each list is in order, and its spans do not overlap.
 type Reach struct {
 	// Rewind holds those whose rewind it may both preview and make.
 	Write, Rewind []Span
+	// PresentOnly is the keys that it may read, but not as of a time that it names.
+	PresentOnly []Span
 }
 
 // Reach returns that of the client's own user. It is zero if there are no logins.
 func (c *Client) Reach(ctx context.Context) (Reach, error) {
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
 	reach := resp.GetPolicy().GetReach()
-	return Reach{Write: spansOf(reach.GetWrite()), Rewind: spansOf(reach.GetRewind())}, err
+	return Reach{Write: spansOf(reach.GetWrite()), Rewind: spansOf(reach.GetRewind()), PresentOnly: spansOf(reach.GetPresentOnly())}, err
 }

@@ -130,6 +130,17 @@ func TestCountersAreMovedAhead(t *testing.T) {
 	s.run("ebb counters | cut -f2 | uniq; ebb get other").prints("1007\n1\n")
 }
 
+func TestADeletedCounterIsMovedAheadByWhoeverMayDrawIt(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb settings --counters n/; ebb split n/m; ebb txn add n/a 5 add n/z 7; ebb txn --force del-prefix n/")
+	s.run("ebb users add app >token; ebb users grant app read --prefix n/")
+	s.exits(1, "ebb --token-file token counters --advance 100").says("write right").lacks("n/a")
+	s.run("ebb users grant app write --prefix n/")
+	s.eventually("ebb --token-file token counters --advance 100")
+	s.run("ebb counters").prints("n/a\t105\nn/z\t107\n")
+}
+
 func TestAPlainRewindLeavesWhatTheSettingsDoOutsideItsSpansToo(t *testing.T) {
 	t.Parallel()
 	s, _ := startWith(t, devcluster.Options{Nodes: 1})
@@ -157,12 +168,13 @@ func TestAWholeRestoreAndARecoveryOfferToMoveCountersAhead(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	s, cluster := startWithRoot(t, root, devcluster.Options{})
-	s.run("ebb settings --counters n/; ebb add n/a 5; ebb backup run $ROOT/b")
+	s.run("ebb settings --counters n/; ebb txn add n/a 5 add n/gone 7 add n/t/1 9 put n/zero 0")
+	s.run("ebb txn --force del n/gone del-prefix n/t/ del n/zero; ebb backup run $ROOT/b")
 	follow := func(s *shell, offer result) {
 		t.Helper()
 		offer.says("would be issued again", "counters --advance N")
 		s.exits(2, "ebb del n/a").says("is a counter")
-		s.run("ebb counters --advance 100 >&2; ebb get n/a").prints("105\n")
+		s.run("ebb counters --advance 100 >&2; ebb counters").prints("n/a\t105\nn/gone\t107\nn/t/1\t109\n")
 	}
 	restored, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1, Unformed: true})
 	follow(restored, restored.run("ebb init --restore $ROOT/b"))

@@ -67,6 +67,19 @@ func TestIndexKeepsToItsCallersRights(t *testing.T) {
 	s.exits(3, "ebb --token-file ada index drop hidden").says("no index")
 }
 
+func TestLookupPrintsNextPageFlagsThatItsUserMayPass(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run(someInvoices + "; ebb users add ada >ada; ebb users grant ada read --all; ebb users add bob >bob; ebb users grant bob read --all; ebb users grant bob history --prefix invoice/")
+	const pages = `lookup="ebb --token-file %s lookup by_due open --keys-only %s"; $lookup --limit 1 2>note; $lookup $(sed -n 's/For the next page add://p' note)`
+	for _, spans := range []string{"", "--prefix invoice/"} {
+		const open = "invoice/t2/2\ninvoice/t2/1\ninvoice/t1/1\n"
+		s.run(pages, "ada", spans).prints(open)
+		s.run(pages, "bob", spans).prints(open)
+		s.run("cat note").says("add: --as-of")
+	}
+}
+
 func TestRestoredClusterBuildsItsIndexes(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()

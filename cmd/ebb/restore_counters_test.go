@@ -59,6 +59,19 @@ func TestARestoreDoesNotRaiseACounterWhoseDrawsAreForgotten(t *testing.T) {
 	s.run("ebb scan --all").prints("n/a\t100\nn/b\t3\nt/3\tgood\n")
 }
 
+func TestARestoreIsRefusedForADeclaredCounterThatWasForcedLowerBeforeTheWindow(t *testing.T) {
+	t.Parallel()
+	s, restore := startWithCounters(t, "--counters")
+	s.run("ebb backup stop $ROOT/b; ebb add n/a 4; ebb txn --force del-prefix t/ put n/a 1")
+	s.forgetDraws(restore)
+	for _, flags := range []string{"", "--raise-counters", "--raise-counters --no-preview", "--ignore-always-leave"} {
+		s.exits(2, "%s %s", restore, flags).says(`"n/a" from at least 3 to 1`, "ebb add")
+	}
+	s.run("ebb scan --all").prints("n/a\t1\nn/b\t3\n")
+	s.run("ebb add n/a 100; %s", restore)
+	s.run("ebb scan --all").prints("n/a\t101\nn/b\t3\nt/3\tgood\n")
+}
+
 func TestARestoreRaisesACounterThatFellButIsNotBelowTheBackups(t *testing.T) {
 	t.Parallel()
 	for _, setting := range []string{"--counters", "--always-leave"} {

@@ -25,7 +25,7 @@ func countersCommand(a *app) *cobra.Command {
 
 A whole restore or a recovery may lose the latest draws, while their numbers are already on invoices elsewhere.
 --advance adds N to every counter, so choose more than any can have issued in the time that was lost. A counter that
-was absent before that time, as a new or a deleted one is, needs an ebb add of its own.
+was first drawn in that time is gone, and needs an ebb add of its own. A deleted one is advanced too, and comes back.
 If the command is interrupted, run it again.`,
 		Example: `  ebb counters
   ebb counters --advance 100000`,

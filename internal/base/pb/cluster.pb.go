@@ -956,12 +956,14 @@ func (x *Unrestored) GetBefore() int64 {
 	return 0
 }
 
-// Reach is the sets of keys that a user may change.
+// Reach is the sets of keys that a user may change, and some that it may read.
 type Reach struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Write []*Span                `protobuf:"bytes,1,rep,name=write,proto3" json:"write,omitempty"`
 	// It may both preview and make a rewind of these.
-	Rewind        []*Span `protobuf:"bytes,2,rep,name=rewind,proto3" json:"rewind,omitempty"`
+	Rewind []*Span `protobuf:"bytes,2,rep,name=rewind,proto3" json:"rewind,omitempty"`
+	// It may read these, but not as of a time that it names.
+	PresentOnly   []*Span `protobuf:"bytes,3,rep,name=present_only,json=presentOnly,proto3" json:"present_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1008,13 @@ func (x *Reach) GetWrite() []*Span {
 func (x *Reach) GetRewind() []*Span {
 	if x != nil {
 		return x.Rewind
+	}
+	return nil
+}
+
+func (x *Reach) GetPresentOnly() []*Span {
+	if x != nil {
+		return x.PresentOnly
 	}
 	return nil
 }
@@ -3147,10 +3156,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Unrestored\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x03R\x06before\"Q\n" +
+	"\x06before\x18\x02 \x01(\x03R\x06before\"\x82\x01\n" +
 	"\x05Reach\x12\"\n" +
 	"\x05write\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05write\x12$\n" +
-	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\"/\n" +
+	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\x12/\n" +
+	"\fpresent_only\x18\x03 \x03(\v2\f.ebb.v1.SpanR\vpresentOnly\"/\n" +
 	"\tAbandoned\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\x19\n" +
 	"\x05Hello\x12\x10\n" +
@@ -3431,43 +3441,44 @@ var file_cluster_proto_depIdxs = []int32{
 	37, // 11: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
 	39, // 12: ebb.v1.Reach.write:type_name -> ebb.v1.Span
 	39, // 13: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
-	39, // 14: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
-	3,  // 15: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 16: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	41, // 17: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
-	4,  // 18: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	39, // 19: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 20: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	42, // 21: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	42, // 22: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 23: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 24: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 25: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	22, // 26: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	39, // 27: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	39, // 28: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
-	22, // 29: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 30: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	42, // 31: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	39, // 32: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	27, // 33: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 34: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	30, // 35: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	43, // 36: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 37: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	31, // 38: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	44, // 39: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
-	5,  // 40: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	30, // 41: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	32, // 42: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 43: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	45, // 44: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
-	39, // 45: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	39, // 14: ebb.v1.Reach.present_only:type_name -> ebb.v1.Span
+	39, // 15: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	3,  // 16: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 17: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	41, // 18: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
+	4,  // 19: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	39, // 20: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 21: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	42, // 22: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	42, // 23: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 24: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 25: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	6,  // 26: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	22, // 27: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	39, // 28: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	39, // 29: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
+	22, // 30: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 31: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	42, // 32: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	39, // 33: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	27, // 34: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 35: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	30, // 36: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	43, // 37: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 38: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	31, // 39: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	44, // 40: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 41: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	30, // 42: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	32, // 43: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 44: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	45, // 45: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	39, // 46: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }

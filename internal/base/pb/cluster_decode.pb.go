@@ -253,6 +253,8 @@ func (m *Reach) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Write).decode(d.delimited(), borrow))
 		case 2:
 			d.check(appendNew(&m.Rewind).decode(d.delimited(), borrow))
+		case 3:
+			d.check(appendNew(&m.PresentOnly).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -317,6 +317,13 @@ func (m *Reach) CloneVT() *Reach {
 		}
 		r.Rewind = tmpContainer
 	}
+	if rhs := m.PresentOnly; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PresentOnly = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1778,6 +1785,18 @@ func (m *Reach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PresentOnly) > 0 {
+		for iNdEx := len(m.PresentOnly) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PresentOnly[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.Rewind) > 0 {
 		for iNdEx := len(m.Rewind) - 1; iNdEx >= 0; iNdEx-- {
@@ -3958,6 +3977,12 @@ func (m *Reach) SizeVT() (n int) {
 	}
 	if len(m.Rewind) > 0 {
 		for _, e := range m.Rewind {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.PresentOnly) > 0 {
+		for _, e := range m.PresentOnly {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}

@@ -2150,9 +2150,11 @@ type RowsQuery struct {
 	// Judges the rows in place of listing them. It takes no other option.
 	Check *CheckQuery `protobuf:"bytes,1900,opt,name=check,proto3" json:"check,omitempty"`
 	// It takes neither count_only nor an aggregate.
-	Lookup        *IndexLookup `protobuf:"bytes,2300,opt,name=lookup,proto3" json:"lookup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lookup *IndexLookup `protobuf:"bytes,2300,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	// Also lists the deleted counters that have kept their numbers. It needs the write right, and cluster version 6.
+	DeletedCounters bool `protobuf:"varint,2400,opt,name=deleted_counters,json=deletedCounters,proto3" json:"deleted_counters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RowsQuery) Reset() {
@@ -2239,6 +2241,13 @@ func (x *RowsQuery) GetLookup() *IndexLookup {
 		return x.Lookup
 	}
 	return nil
+}
+
+func (x *RowsQuery) GetDeletedCounters() bool {
+	if x != nil {
+		return x.DeletedCounters
+	}
+	return false
 }
 
 // HistoryQuery lists the versions of the one key in spans, newest first, from Page.at back to
@@ -4878,7 +4887,7 @@ const file_data_proto_rawDesc = "" +
 	"\twrites_in\x18\xa0\x01 \x01(\v2\x15.ebb.v1.WritesInQueryH\x00R\bwritesIn\x124\n" +
 	"\bversions\x18\xc8\x01 \x01(\v2\x15.ebb.v1.VersionsQueryH\x00R\bversions\x12%\n" +
 	"\x03fix\x18\xcc\b \x01(\v2\x10.ebb.v1.FixQueryH\x00R\x03fixB\a\n" +
-	"\x05query\"\xbc\x02\n" +
+	"\x05query\"\xe8\x02\n" +
 	"\tRowsQuery\x12\x18\n" +
 	"\areverse\x18\x01 \x01(\bR\areverse\x12\x1b\n" +
 	"\tkeys_only\x18\x02 \x01(\bR\bkeysOnly\x12\x1d\n" +
@@ -4888,7 +4897,8 @@ const file_data_proto_rawDesc = "" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
 	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\x12)\n" +
 	"\x05check\x18\xec\x0e \x01(\v2\x12.ebb.v1.CheckQueryR\x05check\x12,\n" +
-	"\x06lookup\x18\xfc\x11 \x01(\v2\x13.ebb.v1.IndexLookupR\x06lookup\"O\n" +
+	"\x06lookup\x18\xfc\x11 \x01(\v2\x13.ebb.v1.IndexLookupR\x06lookup\x12*\n" +
+	"\x10deleted_counters\x18\xe0\x12 \x01(\bR\x0fdeletedCounters\"O\n" +
 	"\fHistoryQuery\x12\x1a\n" +
 	"\bearliest\x18\x01 \x01(\x03R\bearliest\x12#\n" +
 	"\ftransactions\x18\xa0\x01 \x01(\bR\ftransactions\"\xd8\x01\n" +

@@ -538,6 +538,8 @@ func (m *RowsQuery) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Check).decode(d.delimited(), borrow))
 		case 2300:
 			d.check(orNew(&m.Lookup).decode(d.delimited(), borrow))
+		case 2400:
+			m.DeletedCounters = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

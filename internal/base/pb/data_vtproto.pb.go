@@ -640,6 +640,7 @@ func (m *RowsQuery) CloneVT() *RowsQuery {
 	r.AfterRewind = m.AfterRewind.CloneVT()
 	r.Check = m.Check.CloneVT()
 	r.Lookup = m.Lookup.CloneVT()
+	r.DeletedCounters = m.DeletedCounters
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3102,6 +3103,20 @@ func (m *RowsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletedCounters {
+		i--
+		if m.DeletedCounters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x96
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Lookup != nil {
 		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
@@ -6371,6 +6386,9 @@ func (m *RowsQuery) SizeVT() (n int) {
 	if m.Lookup != nil {
 		l = m.Lookup.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeletedCounters {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n

@@ -185,6 +185,9 @@ func checkPage(u *User, req *pb.Request) error {
 	if page.GetRows() != nil && page.GetRows().AfterRewind == nil {
 		u, right = u.asOf(page.At, req)
 	}
+	if page.GetRows().GetDeletedCounters() { // it tells no more than an add to each would
+		return cmp.Or(u.Need(right, page.Spans...), u.Need(pb.Grant_WRITE, page.Spans...))
+	}
 	if page.GetVersions().GetCopy() { // versions are copied with their premises, which may name any key
 		return u.Need(right, everything)
 	}

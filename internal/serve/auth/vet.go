@@ -47,6 +47,7 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	resp = resp.CloneVT()
 	policy := resp.GetPolicy()
 	policy.Reach = &pb.Reach{Write: u.spans[pb.Grant_WRITE], Rewind: keys.Common(u.spans[pb.Grant_HISTORY], u.spans[pb.Grant_REWIND])}
+	policy.Reach.PresentOnly = keys.Subtract(u.spans[pb.Grant_READ], u.spans[pb.Grant_HISTORY])
 	foreign := u.foreignLeft(policy)
 	if s := policy.Settings; s != nil {
 		isForeign := func(prefix []byte) bool { return !u.hasRightIn(keys.Prefix(prefix)) }

@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/expr"
@@ -15,7 +16,7 @@ const longScan = 32 << 10
 
 func (p *page) rows(q *pb.RowsQuery) error {
 	result := p.result
-	keysOnly, countOnly := q.GetKeysOnly(), q.GetCountOnly()
+	keysOnly, countOnly, deleted := q.GetKeysOnly(), q.GetCountOnly(), q.GetDeletedCounters()
 	eval, err := p.evaluate(expr.Values, q.GetWhere(), q.GetAggregate())
 	if err != nil {
 		return err
@@ -24,11 +25,11 @@ func (p *page) rows(q *pb.RowsQuery) error {
 	if err != nil {
 		return err
 	}
-	err = p.eachAfter(after, mvcc.Walk{Live: after == nil, Reverse: q.GetReverse()}, func(key []byte, c *mvcc.Cursor) bool {
+	err = p.eachAfter(after, mvcc.Walk{Live: after == nil && !deleted, Reverse: q.GetReverse()}, func(key []byte, c *mvcc.Cursor) bool {
 		var v *mvcc.Stored
 		var at int64
-		if after != nil || eval != nil || !countOnly {
-			if v, at = after.value(key, c); !v.Exists {
+		if after != nil || eval != nil || !countOnly || deleted {
+			if v, at = after.value(key, c); !v.Exists && (!deleted || !keys.Remembers(v.Exists, v.Value)) {
 				return true
 			}
 		}
