@@ -43,6 +43,25 @@ Turning away was needed only because the clearing group never waited, and so sta
 | Without the clearing queue's renewal of its keys; without commits going first in a range's queue | 5% fewer among 100 accounts; 18% fewer beside updates. Both stay. |
 | Members that find their home taken are cleared too | No gain, and a p99 of 130 ms for 100 among 100,000 accounts |
 
+## A contended home
+
+At first only a member that had to lock a contended key was cleared. On real processes that rule lost over a third of 0.5.0's rate, which the simulator had not shown.
+The load was 200 callers on three nodes, each adding to two of 100 skewed accounts and to a new key. Counting the groups showed that three members in five stayed in queues of their own, since their busy key was their home.
+Some others found a key taken and moved to queues that wait. A few of those groups were aborted each second, probably after waiting in a circle with the clearing group, whose turning away had prevented that.
+
+| Who is cleared | Thousands a second | p99, ms |
+|---|---|---|
+| Release 0.5.0 | 12.5 to 14.2 | 32 to 35 |
+| A member that must lock a contended key | 7.4 to 10.0 | 83 to 90 |
+| Also one that has found a key taken, if its home is contended | 10.1 to 12.5 | 79 to 81 |
+| **Any that names a contended key** | **14.3 to 15.8** | **26 to 27** |
+
+Each is two runs on a crowded machine, side by side with others. A member that finds its own home taken no longer makes that key contended, so one hot key stays at its home.
+`3x2/transfers/saturated` took 150 µs of CPU a transfer (147 to 167) for 197 (180 to 205), with a p99 of 155 ms for 287, in three runs each on that machine.
+It has a cost where CPU is free, since a clearing group is slower than a small one. The simulator's 128 callers among 100,000 accounts make 3,175 transfers a second for 3,768, and 16 among 100 make 553 for 614.
+
+Where a tenth of 48 callers use `Update` on twelve accounts, and a tenth read them all, either rule serves about 280 calls a second, and 0.5.0 served 385 in one run.
+
 ## Updates that add to a hot key
 
 An `Update` was always alone, since it may have turns to use up. One that pays an invoice and adds to a shared balance therefore locked that balance, and 32 callers made 98 a second in the simulator.

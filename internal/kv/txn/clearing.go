@@ -16,7 +16,7 @@ import (
 // Transactions among many busy keys, such as transfers between the hundred largest accounts, would make a queue for
 // every combination of keys. Each key's lock would pass through all of its queues in turn, at two rounds of replication each.
 //
-// So a hot key that a member with a busy home has found taken counts as contended, and those that must lock one go to one node's clearing queue.
+// So a hot key that a member with a busy home has found taken counts as contended, and those that name one go to one node's clearing queue.
 // Its group takes members whatever their ranges, and locks each key once for them all. They are strangers, so it does not
 // wait long for a slow range. A member that it fails goes back to a queue for its own ranges. See journal/clearing.md.
 
@@ -64,14 +64,15 @@ func (c *Coordinator) clearingAnswers() bool {
 	return left > 0
 }
 
-// mayClear reports whether a member belongs in the clearing queue: it must lock a contended key, and no range of its own or of the queue is down.
-func (c *Coordinator) mayClear(m *member, home *pb.Span) bool {
+// mayClear reports whether a member belongs in the clearing queue: it names a contended key, and no range of its own or of the queue is down.
+// That goes for its home too, which the clearing groups would otherwise keep locked while it held its other keys.
+func (c *Coordinator) mayClear(m *member) bool {
 	now, wanted := c.rt.Mono(), m.clears
 	if m.passed >= mostPassed || int64(now) < c.clearing.restsUntil.Load() || m.deadline-now < stuckAfter {
 		return false
 	}
 	for key := range keys.NamedBy(m.txn) {
-		wanted = wanted || !keys.Contains(home, key) && c.clearing.contended.has(now, key)
+		wanted = wanted || c.clearing.contended.has(now, key)
 	}
 	return wanted && !c.router.Leaderless(keys.OfTxn(m.txn)) && (m.clears || !c.router.LedElsewhere(clearingKey) || c.clearingAnswers())
 }

@@ -256,7 +256,7 @@ func (g *group) hear(span *pb.Span, result *pb.GroupResult) {
 			if m.awaited = withKeys(m.awaited, left.Taken); m.clears {
 				m.passed++
 			}
-			if m.clears || g.heat.rate(left.Taken) > 0 && g.heat.rate(m.home) >= busy {
+			if m.clears || g.heat.rate(left.Taken) > 0 && g.heat.rate(m.home) >= busy && !bytes.Equal(left.Taken, m.home) {
 				g.clearing.contended.note(g.rt.Mono(), left.Taken)
 			}
 		case left.Error == nil && !m.unread:
