@@ -108,3 +108,17 @@ A memtable of our own could now save at most the 3% that insertions take. One lo
 
 Three runs beside release 0.5.0 on an idle machine, with the shorter commit as it shipped. CPU was 0.88, 0.94 and 0.98 of 0.5.0's on three nodes, and 0.88, 0.89 and 0.86 on twelve.
 With a disk that pauses, a put's p99 was 7.4, 7.5 and 7.8 ms, against 7.1, 7.3 and 7.7. So the 18 against 13 that a crowded machine had shown was not confirmed, though it is 2 to 4% higher in every pair.
+
+## The rate that is held has fallen
+
+Nobody had measured it this release. The two builds ran at the same time on 16 cores each, and swapped cores in the second run. Both were driven by this release's client.
+
+| Thousands a second, held at a p99 of 20 ms; µs an operation | First run | Second | Third |
+|---|---|---|---|
+| `64840eb0` | 48.5; 74 | 48.5; 71 | 59.4; 66 |
+| 0.5.0 | 65.7; 64 | 59.4; 67 | 76.5; 58 |
+
+That is **0.74 to 0.82 of 0.5.0's rate**, though the CPU at the customer's rate is lower. So every gain above was measured at a rate that hides this loss.
+
+`207c169e` then ran beside `828a3711`, which is from before the shorter commit and the work in this file. The host withheld much of the CPU, and two of the three runs did not finish. But the best short steps were equal in all three, at 54, 54 and 60 thousand.
+So the loss is probably older. Credits, reads by round and the work on gets are the untested suspects. The next step is to bisect with `3x2/billing/held`.
