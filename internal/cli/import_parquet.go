@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sort"
 	"sync/atomic"
@@ -60,7 +61,7 @@ func convertParquet(ctx context.Context, a *app, files []bulk.File, opts *bulk.R
 
 // sizeOf finds the first offset that a file lacks. Standard input may have been read in part, so its size is not its file's.
 func sizeOf(file io.ReaderAt) int64 {
-	return int64(sort.Search(1<<42, func(offset int) bool {
+	return int64(sort.Search(min(1<<42, math.MaxInt), func(offset int) bool {
 		n, _ := file.ReadAt(make([]byte, 1), int64(offset))
 		return n == 0
 	}))
