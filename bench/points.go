@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/bench/rates"
+	"github.com/ebbkv/ebb/internal/harness/drill/ledger"
 	"github.com/ebbkv/ebb/internal/harness/drill/traffic"
 )
 
@@ -34,11 +35,18 @@ func (p point) String() string {
 type pointMix struct {
 	traffic.Mix
 	ledger, byEtcd bool
+	ledgerKeys
 	// secure gives the cluster TLS and logins.
 	byHTTP, batches, secure bool
 	fewestInBatch           int
 	// large, if set, makes the values that are all that the mix reads.
 	large func() []byte
+}
+
+// ledgerKeys is how a ledger lays out its keys, and how many numbers it draws at a time.
+type ledgerKeys struct {
+	layout ledger.Layout
+	block  int
 }
 
 var pointMixes = map[string]pointMix{
@@ -58,6 +66,10 @@ var pointMixes = map[string]pointMix{
 	"transfers":          {Mix: traffic.Mix{Transfers: 1}},
 	"ledger":             {Mix: traffic.Billing, ledger: true},
 	"invoices":           {Mix: traffic.Mix{Creates: 1}, ledger: true},
+	"tenant-ledger":      {Mix: traffic.Billing, ledger: true, ledgerKeys: ledgerKeys{ledger.ByTenant, 1}},
+	"tenant-invoices":    {Mix: traffic.Mix{Creates: 1}, ledger: true, ledgerKeys: ledgerKeys{ledger.ByTenant, 1}},
+	"block-invoices":     {Mix: traffic.Mix{Creates: 1}, ledger: true, ledgerKeys: ledgerKeys{ledger.ByTenant, 20}},
+	"one-range-invoices": {Mix: traffic.Mix{Creates: 1}, ledger: true, ledgerKeys: ledgerKeys{layout: ledger.AllByTenant}},
 }
 
 // The pausing load stops the first node's disk for diskPause in every second.

@@ -30,6 +30,7 @@ import (
 type rigKind struct {
 	shape
 	ledger bool
+	ledgerKeys
 	// volume puts the first node on a volume that can be paused.
 	volume bool
 	// logins gives the cluster TLS and users.
@@ -37,7 +38,7 @@ type rigKind struct {
 }
 
 func (p point) rigKind() rigKind {
-	return rigKind{p.shape, pointMixes[p.mix].ledger, p.load == pausing, pointMixes[p.mix].secure || p.load == flooded || p.load == accompanied}
+	return rigKind{p.shape, pointMixes[p.mix].ledger, pointMixes[p.mix].ledgerKeys, p.load == pausing, pointMixes[p.mix].secure || p.load == flooded || p.load == accompanied}
 }
 
 // rig is a loaded cluster, on which points are measured.
@@ -238,7 +239,7 @@ func (r *rig) startBilling(ctx context.Context, t *trial, checks *record.Record)
 
 // startLedger opens the books. When the rig stops they must balance, and agree with every answer.
 func (r *rig) startLedger(ctx context.Context, t *trial, checks *record.Record) error {
-	schema := ledger.Schema{Prefix: r.Data.Prefix, Invoices: r.Data.Invoices}
+	schema := ledger.Schema{Prefix: r.Data.Prefix, Invoices: r.Data.Invoices, Layout: r.kind.layout}
 	if err := r.startNodes(ctx, t, schema.Splits(t.ranges)); err != nil {
 		return err
 	}
@@ -248,7 +249,7 @@ func (r *rig) startLedger(ctx context.Context, t *trial, checks *record.Record) 
 	}
 	callers := auditor
 	service := ledger.New(ledger.Options{
-		Schema: schema, InvoiceSize: r.Data.ValueSize, Check: checks.Check,
+		Schema: schema, Block: r.kind.block, InvoiceSize: r.Data.ValueSize, Check: checks.Check,
 		Client: func() *client.Client { return callers[rand.IntN(len(callers))] },
 	})
 	r.own = func(n int) (_ traffic.Server, closeAll func(), err error) {

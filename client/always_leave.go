@@ -11,6 +11,15 @@ import (
 
 // AlwaysLeave adds some prefixes to Policy.AlwaysLeave, and removes others. It needs the admin right. For counters, use DeclareCounters.
 func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy, error) {
+	if slices.ContainsFunc(add, hasStar) {
+		policy, err := c.Policy(ctx)
+		if err == nil && len(policy.Together) > 0 { // elsewhere, release 0.5.0 accepted it
+			err = refusePatterns(ctx, c, add)
+		}
+		if err != nil {
+			return Policy{}, err
+		}
+	}
 	change := &pb.Configure{AlwaysLeave: add, StopLeaving: remove}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: change}})
 	return policyOf(resp.GetPolicy()), err
@@ -46,7 +55,7 @@ func (c planner) switchedBy(ctx context.Context, plan RewindPlan) ([]Span, error
 
 // holdRepair pins a repair's own keys, with all that it leaves. A user may have no right over those that the settings leave.
 // It then asks for only the plan's, and the node adds the others.
-func holdRepair(ctx context.Context, hold holder, plan RewindPlan, spans, leave []*pb.Span, from int64) (*route.Pin, error) {
+func holdRepair(ctx context.Context, hold pinner, plan RewindPlan, spans, leave []*pb.Span, from int64) (*route.Pin, error) {
 	pin, err := hold(ctx, keys.PreviewPin, keys.Normalize(slices.Concat(spans, leave)), from)
 	if asked, _ := wireSpans(plan.Leave); pb.Is(err, pb.Code_DENIED) && plan.Undo == 0 && len(keys.Subtract(leave, asked)) > 0 {
 		pin.Release()

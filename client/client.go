@@ -58,7 +58,8 @@ const (
 // Options says how to reach a cluster.
 type Options struct {
 	// Endpoints are the host:port addresses of some of its nodes. The client learns the rest.
-	// It uses the cluster that most of them belong to. If they disagree without a majority, calls fail with ErrInvalid.
+	// If it hears from two clusters among them, and Cluster is not set, calls fail with ErrInvalid.
+	// A new client waits up to 2 s for a silent endpoint that is no node's own address, since that may be another cluster's.
 	// If they are gateways, it sends everything through one of those, and dials nodes only while none answers.
 	Endpoints []string
 	// Cluster, if set, is the id of the only cluster to use, as ClusterID gives it. Without it, a client
@@ -66,7 +67,8 @@ type Options struct {
 	Cluster uint64
 	// Timeout bounds each call whose context has no deadline. In a listing it bounds each page, so
 	// that a scan may take as long as it keeps moving.
-	// The time that a page or a large write spends crossing a slow link is allowed on top.
+	// The time that a page or a large write spends crossing the client's own link is allowed on top. Copying between
+	// nodes is not, so raise it if their links are slow: 16 MiB across ranges needs about 30 s at 10 Mbit/s. The default is 10 s.
 	Timeout time.Duration
 	// Tag labels every write, for example with the deploy that makes it, so that a rewind can undo
 	// just those writes.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,6 +44,9 @@ func (c *Client) Init(ctx context.Context, opts InitOptions) error {
 		if err := keys.CheckKey(key); err != nil {
 			return failure(ctx, err)
 		}
+	}
+	if i := slices.IndexFunc(opts.Counters, hasStar); i >= 0 {
+		return errPattern(opts.Counters[i])
 	}
 	if len(opts.Addresses) == 0 {
 		opts.Addresses = c.endpoints

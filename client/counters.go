@@ -35,10 +35,12 @@ func (c *Client) DeclareCounters(ctx context.Context, change CounterChange) (Pol
 	return policyOf(resp.GetPolicy()), err
 }
 
-// CheckValues returns ErrInvalid if a key under a prefix of Add holds no whole number, as DeclareCounters would.
+// CheckValues returns ErrInvalid if a key under a prefix of Add holds no whole number, or a prefix seems to be a pattern, as DeclareCounters would.
 func (change CounterChange) CheckValues(ctx context.Context, c *Client) error {
 	if len(change.Add) == 0 {
 		return nil
+	} else if err := refusePatterns(ctx, c, change.Add); err != nil {
+		return err
 	}
 	for row, err := range c.Scan(ctx, each(change.Add, Prefix), ScanOptions{At: AsOfNow}).All() {
 		if err == nil {

@@ -311,10 +311,12 @@ func TestADeletedCounterGoesOnFromItsNumber(t *testing.T) {
 		v, err := s.Get(ctx, key)
 		s.fails(err, client.ErrNotFound)
 		s.same(len(v.Value), 0)
-		for _, value := range []string{"0", "1", "3"} {
+		for _, value := range []string{"0", "1", "3", "10"} { // whoever puts 10 may have read nothing, and taken 1 to 10
 			_, err = s.Put(ctx, key, []byte(value))
 			s.fails(err, client.ErrInvalid)
 		}
+		_, err = s.Txn(ctx, client.Txn{If: []client.Condition{client.Absent(key)}, Then: []client.Write{s.put("invoice/3", "again"), s.put(name, "10")}})
+		s.fails(err, client.ErrInvalid)
 		drawn, err := s.Txn(ctx, client.Txn{Then: []client.Write{s.put("invoice/4", "good"), client.Add(key, 10)}})
 		s.ok(err)
 		s.same(drawn.Sums, []int64{13})
@@ -327,6 +329,64 @@ func TestADeletedCounterGoesOnFromItsNumber(t *testing.T) {
 		s.holds(name, "1")
 		s.txn("app", client.Add(key, 100))
 	}
+}
+
+// A deleted counter reads as absent, so whoever works out its next number from a read would issue 1 again.
+func TestADeletedCounterRefusesADrawThatReadIt(t *testing.T) {
+	s := newCounting(t)
+	key := s.named("n/a")
+	s.txn("app", client.Add(key, 3))
+	deleted, err := s.Txn(ctx, client.Txn{Then: []client.Write{client.Delete(key)}, Force: true})
+	s.ok(err)
+
+	draw := client.Add(key, 1)
+	for _, writes := range [][]client.Write{{draw}, {draw, s.put("invoice/1", "again")}, {s.put("invoice/1", "again"), draw}} {
+		for _, read := range []client.Condition{client.Absent(key), client.AtMost(key, 1), client.Unchanged(client.Prefix(s.named("n/")), deleted.At)} {
+			_, err = s.Txn(ctx, client.Txn{If: []client.Condition{read}, Then: writes})
+			s.fails(err, client.ErrInvalid)
+		}
+		_, err = s.Txn(ctx, client.Txn{If: []client.Condition{client.Exists(key)}, Else: writes})
+		s.fails(err, client.ErrInvalid)
+		_, err = s.Update(ctx, [][]byte{key}, func([]client.Version) ([]client.Write, error) { return writes, nil })
+		s.fails(err, client.ErrInvalid)
+	}
+
+	drawn, err := s.Txn(ctx, client.Txn{If: []client.Condition{client.Absent(s.named("n/b"))}, Then: []client.Write{draw}})
+	s.ok(err)
+	s.same(drawn.Sums, []int64{4})
+}
+
+// A lock leaves out the keys of a large deleted span, and finds them again later. Those that keep a number must stay in it.
+func TestCountersKeepTheirNumbersInALargeDeletionAcrossRanges(t *testing.T) {
+	s := newCounting(t)
+	fill := func(format string, count int, write func(name string) client.Write) {
+		for first := 0; first < count; first += 500 {
+			var writes []client.Write
+			for i := first; i < min(first+500, count); i++ {
+				writes = append(writes, write(fmt.Sprintf(format, i)))
+			}
+			s.txn("app", writes...)
+		}
+	}
+	draw := func(name string) client.Write { return client.Add(s.named(name), 50) }
+	fill("n/x/%d", 1000, draw)
+	drop := []client.Write{client.Delete(s.named("n/a")), client.DeleteSpan(client.Prefix(s.named("n/x/")))}
+	_, err := s.Txn(ctx, client.Txn{Then: drop, Force: true})
+	s.ok(err)
+	_, err = s.Get(ctx, s.named("n/x/1"))
+	s.fails(err, client.ErrNotFound)
+	s.txn("app", client.Add(s.named("n/x/1"), 1))
+	s.holds("n/x/1", "51")
+
+	// A lock lists the keys of both its branches or of neither, and this other branch has too many.
+	fill("n/y/%01000d", 3000, func(name string) client.Write { return s.put(name, "0") })
+	_, err = s.DeclareCounters(ctx, client.CounterChange{Add: [][]byte{s.named("n/x/")}, Remove: [][]byte{s.named("n/")}})
+	s.ok(err)
+	_, err = s.Txn(ctx, client.Txn{
+		If: []client.Condition{client.Absent(s.named("invoice"))}, Then: drop, Else: []client.Write{client.DeleteSpan(client.Prefix(s.named("n/y/")))}, Force: true,
+	})
+	s.fails(err, client.ErrLimit)
+	s.holds("n/x/1", "51")
 }
 
 func TestAnOutboxDoesNotStopARewindThatRevivesKeys(t *testing.T) {

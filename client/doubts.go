@@ -31,7 +31,7 @@ type Doubts struct {
 	Searched []Span
 	// Since is 0 if all the time after the switched writes was. Otherwise the history up to it is gone.
 	Since Timestamp
-	// Overwrote has transactions that put or deleted a key which the rewind changes, and of which another rewind has taken back only
+	// Overwrote has transactions that put or deleted a key which the rewind changes, and of which some rewind has taken back only
 	// a part, with that write. No condition on such a key is kept, so they may be doubtful too.
 	Overwrote []TransactionID
 	// Unchecked counts the transactions with more conditions than were recorded or could be listed.
@@ -57,7 +57,7 @@ func (d Doubts) Unseen() []string {
 		unseen = append(unseen, fmt.Sprintf("%s had more conditions than could be checked.", text.Count(d.Unchecked, "transaction")))
 	}
 	if len(d.Overwrote) > 0 {
-		unseen = append(unseen, fmt.Sprintf("%s that an earlier rewind cut had overwritten what this one changes, under conditions that are not known: %s.",
+		unseen = append(unseen, fmt.Sprintf("%s that a rewind cut had overwritten what this one changes, under conditions that are not known: %s.",
 			text.Count(len(d.Overwrote), "transaction"), listFew(d.Overwrote, TransactionID.String)))
 	}
 	if d.More {

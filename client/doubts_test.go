@@ -189,3 +189,16 @@ func TestCutTransactionWhoseConditionWasNotKeptIsNamed(t *testing.T) {
 	d, err = s.RewindDoubts(ctx, s.rewind(plan).ID)
 	s.same([]any{len(d.Overwrote), d.Short(), err}, "[1 true <nil>]")
 }
+
+func TestCutTransactionThatAnUndoTakesBackAgainIsNamed(t *testing.T) {
+	s := newSpace(t, c, 2)
+	to := s.set("app", map[int]string{0: "x"})
+	s.txn("bad", s.put(1))
+	s.guarded("pay", client.Exists(s.key(1)), s.putOf(1, "paid"), s.put(2))
+	first := s.rewind(client.RewindPlan{Spans: []client.Span{client.Key(s.key(1))}, To: to})
+	again := client.RewindPlan{Undo: s.rewind(client.RewindPlan{Undo: first.ID}).ID}
+	d, err := s.preview(again).Doubts(ctx)
+	s.same([]any{len(d.Overwrote), d.Short(), err}, "[1 true <nil>]")
+	d, err = s.RewindDoubts(ctx, s.rewind(again).ID)
+	s.same([]any{len(d.Overwrote), d.Short(), err}, "[1 true <nil>]")
+}

@@ -209,7 +209,7 @@ type preparedFix struct {
 	backup *pb.FoundBackup
 }
 
-func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold holder) (p preparedFix, err error) {
+func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold pinner) (p preparedFix, err error) {
 	if err := plan.check(); err != nil {
 		return p, err
 	}

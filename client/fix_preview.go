@@ -73,7 +73,8 @@ const (
 	Outside       = FixReason(pb.FixReason_OUTSIDE)
 	PartlyRewound = FixReason(pb.FixReason_PARTLY_REWOUND)
 	// TooLarge is for a value past the limit, or for transactions that share keys and do not fit in one.
-	TooLarge  = FixReason(pb.FixReason_TOO_LARGE)
+	TooLarge = FixReason(pb.FixReason_TOO_LARGE)
+	// ErasedKey is for a drafted transaction that names an erased key, or scanned one before its erasure.
 	ErasedKey = FixReason(pb.FixReason_ERASED_KEY)
 	LeftKey   = FixReason(pb.FixReason_LEFT_KEY)
 	// NotWritten is for what the fix did not get to, or whose keys changed each time that it had read them.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -25,7 +26,7 @@ type Restoration struct {
 }
 
 // findBackup gives a restore's plan its exact moment, and the time from which the ranges know what has changed.
-func (f Fixes) findBackup(ctx context.Context, p *preparedFix, hold holder) (err error) {
+func (f Fixes) findBackup(ctx context.Context, p *preparedFix, hold pinner) (err error) {
 	from := *p.plan.Restore
 	p.plan.Restore, from.URL = &from, pb.BackupURL(from.URL)
 	spans, err := f.c.plans().switchedBy(ctx, p.plan.Choice())
@@ -48,11 +49,15 @@ func (f Fixes) findBackup(ctx context.Context, p *preparedFix, hold holder) (err
 		return nil
 	}
 	forgotten := func() bool {
-		p.pin, err = hold(ctx, keys.PreviewPin, wanted, int64(p.plan.To))
-		return pb.Is(err, pb.Code_TOO_OLD)
+		if p.pin, err = hold(ctx, keys.PreviewPin, wanted, int64(p.plan.To)); err == nil || pb.Is(err, pb.Code_TOO_OLD) {
+			return err != nil
+		}
+		// Without a pin, the ranges decide.
+		err = f.c.plans().checkWindow(ctx, rewindingOf(&pb.Job{Spans: wanted, To: int64(p.plan.To)}), AsOfNow)
+		return errors.Is(err, ErrTooOld)
 	}
 	if p.plan.To = from.Until; !forgotten() {
-		return nil
+		return err
 	}
 	p.pin.Release()
 	latest, err := find(0, false)
@@ -61,7 +66,7 @@ func (f Fixes) findBackup(ctx context.Context, p *preparedFix, hold holder) (err
 	} else if p.plan.To = max(from.Until, Timestamp(latest.GetAt())); forgotten() {
 		return errorf(ErrRefused, "the latest backup is older than the history that the cluster has, so what was deleted after the damage is not known; restore without saying when that ended")
 	}
-	return nil
+	return err
 }
 
 // raiseCounters adds, since a put could undo a draw that has come meanwhile.

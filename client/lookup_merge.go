@@ -114,7 +114,7 @@ func (m *merge) run(ctx context.Context, yield func(*pb.PageResult) bool) error 
 				page.Erased, first = erased.Spans(), false
 			}
 			if !over {
-				m.hold()
+				m.pinIfLong()
 			}
 			if !yield(page) || over {
 				return nil
@@ -145,7 +145,7 @@ func (m *merge) begin(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	m.hold()
+	m.pinIfLong()
 	division, err := router.Divide(ctx, m.spans)
 	if err != nil {
 		return err
@@ -173,8 +173,8 @@ func (m *merge) oldest() int64 {
 	return cmp.Or(keys.Oldest(&pb.Page{At: m.at, Query: &pb.Page_Rows{Rows: m.query}}), m.at)
 }
 
-// hold pins the history, if the lookup goes on for long.
-func (m *merge) hold() {
+// pinIfLong pins the history, if the lookup goes on for long.
+func (m *merge) pinIfLong() {
 	if m.pin == nil {
 		m.pin = m.client.router.HoldLater("scan", m.spans, m.oldest())
 	}
@@ -209,7 +209,7 @@ func (m *merge) fetch(ctx context.Context, p part) error {
 
 // fetchNext reads on in the parts that may begin before the next row. While there is room it reads others too, up to width in all.
 func (m *merge) fetchNext(ctx context.Context, width int) error {
-	m.hold()
+	m.pinIfLong()
 	var next []*part
 	for m.parts.Len() > 0 && len(next) < mergeWidth {
 		needed := len(next) == 0 || m.runs.Len() > 0 && m.isBlocked() || bytes.Equal(m.parts.items[0].after, next[0].after)

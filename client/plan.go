@@ -118,12 +118,12 @@ func (p RewindPlan) start() (*pb.StartRewind, error) {
 // NamesTags reports whether a filter chooses only tags that it names, so that their first write can stand for a plan's To.
 func (f Filter) NamesTags() bool { return len(f.Tags)+len(f.TagPrefixes) > 0 && !f.Untagged }
 
-// holder takes a pin. A preview goes on without one if the meta range is slow. A start needs that range anyway, and waits.
-type holder func(ctx context.Context, kind string, spans []*pb.Span, at int64) (*route.Pin, error)
+// pinner takes a pin. A preview goes on without one if the meta range is slow. A start needs that range anyway, and waits.
+type pinner func(ctx context.Context, kind string, spans []*pb.Span, at int64) (*route.Pin, error)
 
 // complete checks a plan, and gives it its To if it has none. That may be at the very edge of the window, so the
 // pin then holds it until the caller has a hold of its own. The caller releases the pin, which may be nil.
-func (c planner) complete(ctx context.Context, plan RewindPlan, hold holder) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
+func (c planner) complete(ctx context.Context, plan RewindPlan, pinHistory pinner) (_ RewindPlan, _ *pb.StartRewind, pin *route.Pin, err error) {
 	if plan.To == 0 && plan.Filter.List != nil {
 		plan.To = Timestamp(plan.Filter.List.message().First - 1)
 	}
@@ -147,14 +147,14 @@ func (c planner) complete(ctx context.Context, plan RewindPlan, hold holder) (_ 
 		pin.Release()
 		searched = from
 		// History that others have pinned is searched even if the keys to leave have none. Without a pin for any other reason, the ranges decide too.
-		pin, err = holdRepair(ctx, hold, plan, start.Spans, start.Leave, int64(from))
+		pin, err = holdRepair(ctx, pinHistory, plan, start.Spans, start.Leave, int64(from))
 		spans := plan.Spans
 		if pinned && !pin.Held() {
 			spans = spansOf(switched)
 		}
 		if pinned && len(start.Leave) > 0 && pb.Is(err, pb.Code_TOO_OLD) {
 			pin.Release()
-			pin, err = hold(ctx, "preview", switched, int64(from))
+			pin, err = pinHistory(ctx, "preview", switched, int64(from))
 		}
 		if pb.Is(err, pb.Code_TOO_OLD) { // a pin that has gone may still be in the policy, and its history in the ranges
 			return failure(ctx, err)

@@ -215,15 +215,15 @@ func (c planner) openPreview(ctx context.Context, plan RewindPlan) (*Preview, er
 		left = keys.LeftByPlain(start.Spans, asked, left)
 	}
 	p.AlwaysLeft = spansOf(keys.Subtract(left, asked))
-	p.hold(ctx)
+	p.pinHistory(ctx)
 	return p, nil
 }
 
-// hold pins the history that the rewind needs. If no pin is granted, the ranges decide whether it can be read.
+// pinHistory pins the history that the rewind needs. If no pin is granted, the ranges decide whether it can be read.
 //
 // An undo looks for the rest of its transactions in whatever people have pinned, and so does a rewind whose own keys have not all
 // kept their history: those that it leaves, or those between the keys of its list. The preview then holds all that those pins do.
-func (p *Preview) hold(ctx context.Context) {
+func (p *Preview) pinHistory(ctx context.Context) {
 	c, meant := p.client, p.meant
 	own := keys.Normalize(slices.Concat(meant.Spans, meant.Leave))
 	var err error

@@ -242,6 +242,13 @@ func (c planner) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
+	if newest, given := ctx.Value(newestKey{}).(uint64); given {
+		if open, err := c.reached(ctx, pb.GateIfNewest); err != nil {
+			return Rewind{}, err
+		} else if open {
+			start.IfNewest = &newest
+		}
+	}
 	relay := route.TicketRelayOf(ctx)
 	if relay != nil {
 		start.Ticket = relay.Held
@@ -347,27 +354,32 @@ func (c *Client) CancelRewind(ctx context.Context, id uint64) (Rewind, error) {
 
 // Rewinds lists every rewind there has been, newest first.
 func (c *Client) Rewinds(ctx context.Context) iter.Seq2[Rewind, error] {
-	return RewindsBefore(ctx, c, 0)
+	return c.plans().rewindsBefore(ctx, 0)
 }
 
-// RewindsBefore is Client.Rewinds for the ids below one. Unless that is 0, a start that is under way may yet add to the list.
-func RewindsBefore(ctx context.Context, c *Client, id uint64) iter.Seq2[Rewind, error] {
+// rewindsBefore lists the ids below one. Unless that is 0, it voids no tickets, so a start that is under way may yet add to the list.
+func (c planner) rewindsBefore(ctx context.Context, id uint64) iter.Seq2[Rewind, error] {
 	return func(yield func(Rewind, error) bool) {
 		// Ids start at 1, so nothing comes before it.
 		for before := id; before != 1; {
-			resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListRewinds{ListRewinds: &pb.ListRewinds{Before: before, Limit: rewindsPage}}})
+			page, err := c.rewindsPage(ctx, before)
 			if err != nil {
 				yield(Rewind{}, err)
 				return
 			}
 			before = 1
-			for _, job := range resp.GetJobs().GetJobs() {
+			for _, job := range page.GetJobs() {
 				if before = job.GetId(); !yield(rewindOf(job), nil) {
 					return
 				}
 			}
 		}
 	}
+}
+
+func (c planner) rewindsPage(ctx context.Context, before uint64) (*pb.JobList, error) {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ListRewinds{ListRewinds: &pb.ListRewinds{Before: before, Limit: rewindsPage}}})
+	return resp.GetJobs(), err
 }
 
 // RewindChanges lists exactly what a committed rewind changed, and the conflicts that it left. It

@@ -14,7 +14,7 @@ type Waiting struct {
 	// Unreachable lists the neighbours that the node is not in touch with, and has not been told have stopped.
 	Unreachable []uint32
 
-	life uint64
+	incarnation uint64
 }
 
 func waitingOf(n *pb.NodeStatus) *Waiting {
@@ -22,7 +22,7 @@ func waitingOf(n *pb.NodeStatus) *Waiting {
 	if w == nil {
 		return nil
 	}
-	return &Waiting{Node: n.GetNode().GetId(), Replicas: int(w.Replicas), Unreachable: w.Unreachable, life: w.Life}
+	return &Waiting{Node: n.GetNode().GetId(), Replicas: int(w.Replicas), Unreachable: w.Unreachable, incarnation: w.Incarnation}
 }
 
 // Trust lets the replicas that w describes vote, on the caller's word for two things: the node's folder has
@@ -34,7 +34,7 @@ func waitingOf(n *pb.NodeStatus) *Waiting {
 func (c *Client) Trust(ctx context.Context, w Waiting) error {
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
-	_, err := c.router.Node(ctx, w.Node, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.life, Stopped: w.Unreachable}}})
+	_, err := c.router.Node(ctx, w.Node, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: w.incarnation, Stopped: w.Unreachable}}})
 	if pb.Is(err, pb.Code_INTERRUPTED) {
 		err = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "node %d may or may not have taken your word; it is safe to repeat this: %v", w.Node, err)
 	}

@@ -97,7 +97,8 @@ func compareNumber(key []byte, how pb.Condition_Comparison, n int64) Condition {
 	return Condition{wire: &pb.Condition{Target: pb.Condition_NUMBER, Comparison: how, Key: key, Number: n}}
 }
 
-// Unchanged holds if no key in span has been written, deleted or rewound after since.
+// Unchanged holds if no key in span has been written, deleted, rewound or erased after since.
+// To rely on a scan, give its Listing.At. A time from another call may be later, even if that call came first.
 func Unchanged(span Span, since Timestamp) Condition {
 	s, err := span.wire()
 	return Condition{&pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: s.GetStart(), End: s.GetEnd(), At: int64(since)}, err}

@@ -3,6 +3,8 @@
 package client_test
 
 import (
+	"errors"
+	"strconv"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
@@ -31,4 +33,56 @@ func TestUpdateRunsAgainIfAnAbsentKeyCameAndWent(t *testing.T) {
 		s.ok(err)
 		s.same(tags, []string{"", "cancel"})
 	}
+}
+
+func TestErasureFailsAnUnchangedConditionFromBeforeIt(t *testing.T) {
+	s, _ := ownCluster(t, nil, 10)
+	before := s.set("", map[int]string{0: "Ada", 1: "Bob"})
+	_, err := s.Erase(ctx, []client.Span{client.Key(s.key(0))}, "asked for")
+	s.ok(err)
+	after := s.set("", map[int]string{20: "later"})
+	customers, others := client.Span{Start: s.key(0), End: s.key(2)}, client.Span{Start: s.key(1), End: s.key(3)}
+	for _, writes := range [][]client.Write{nil, {s.put(5)}, {s.put(15)}} {
+		for _, elsewhere := range [][]client.Condition{nil, {client.Unchanged(client.Key(s.key(11)), before)}} {
+			try := func(span client.Span, since client.Timestamp) (bool, error) {
+				result, err := s.Txn(ctx, client.Txn{If: append(elsewhere, client.Unchanged(span, since)), Then: writes, Else: writes})
+				if errors.Is(err, client.ErrConditionFailed) {
+					return false, nil
+				}
+				return result.Succeeded, err
+			}
+			for _, want := range []struct {
+				span  client.Span
+				since client.Timestamp
+				holds bool
+			}{{customers, before, false}, {customers, after, true}, {others, before, true}} {
+				holds, err := try(want.span, want.since)
+				s.ok(err)
+				s.same(holds, want.holds)
+			}
+		}
+	}
+}
+
+func TestErasureHoldsBackADraftThatScannedBeforeIt(t *testing.T) {
+	s, _ := ownCluster(t, nil, 10)
+	s.set("", map[int]string{0: "Ada", 1: "Bob"})
+	d := s.Fixes().Draft()
+	for first := range 2 {
+		s.ok(d.Transact(ctx, func(r *client.DraftReader) ([]client.Write, error) {
+			rows, err := r.Scan(client.Span{Start: s.key(first), End: s.key(5)})
+			return []client.Write{client.Put(s.key(10+first), []byte(strconv.Itoa(len(rows))))}, err
+		}))
+	}
+	_, err := s.Erase(ctx, []client.Span{client.Key(s.key(0))}, "asked for")
+	s.ok(err)
+	fix, err := s.Fixes().Run(ctx, client.FixPlan{Draft: d})
+	s.ok(err)
+	s.same(s.rows(client.Current), "[1=Bob 11=1]")
+
+	rest, err := d.Rest(ctx, fix)
+	s.ok(err)
+	_, err = rest.Commit(ctx, "")
+	s.ok(err)
+	s.same(s.rows(client.Current), "[1=Bob 10=1 11=1]")
 }

@@ -3,8 +3,26 @@
 Each entry records one design decision: the problem, the options with their numbers, and what went wrong on the way. An entry describes the code
 as it was when it was written, and may use older names. [The manual](../docs/README.md) describes the product as it is.
 
-[bugs](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test. The title of one that is not fixed ends in "(open)". Where what is left has been shown to be undetectable, it ends in "(the rest is assumed)", and [the promises](../docs/promises.md#what-no-node-can-detect) state that.
-[cost-of-the-fixes](cost-of-the-fixes.md) has what they cost in speed, availability and formats.
+[bugs](bugs) has a file for each bug: how it was found, how it showed, its cause, its fix and its test. The title of one that is not fixed ends in "(open)". Where what is left has been shown to be undetectable, it ends in "(the rest is assumed)", and [the promises](../docs/promises.md#what-no-node-can-detect) state that.
+[cost-of-the-fixes](cost-of-the-fixes.md) has what the fixes after 0.4.0 cost in speed, availability and formats.
+
+Older entries use these words, which the code [has since dropped](names.md).
+
+| In the journal | In the code |
+|---|---|
+| Ceiling | Clock bound |
+| Covered, of a timestamp | Quorum-acked |
+| Doubt, of erasures; of a write's outcome | Stale erasures; ambiguous |
+| Group, in a fix | Component |
+| Holder, of the epoch | Tracker |
+| Index, `mvcc/index*.go` | `ChangeIndex`, `mvcc/change_index*.go` |
+| Life | Incarnation |
+| Ration, of a reader | Limit of steps |
+| Recall | Resync |
+| Seat | Slot |
+| Tangled | Contended |
+| Token, of a replica | Restart token |
+| Window, of a check; of an import | Interval; pipeline |
 
 ## Rewinds and repairs
 
@@ -49,6 +67,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 
 - [containers](containers.md): Testing the Kubernetes files without Kubernetes, and why they do not roll updates.
 - [command-reference](command-reference.md): One generated page, and a check of the manual's links.
+- [shorter-manual](shorter-manual.md): Halving the manual by leaving things out, and where those went.
 - [one-reader](one-reader.md): Why import and key lists refuse a row that two dialects read differently.
 - [command-line](command-line.md): What the commands refuse, and why.
 - [exit-codes](exit-codes.md): An exit code describes the change, and not the output.
@@ -86,6 +105,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 - [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
 - [backup-latency](backup-latency.md): Five ways of keeping a full backup from slowing the traffic.
+- [backup-purge](backup-purge.md): Why erased keys leave a backup by replacing its files in place, and not by switching its manifest.
 - [backup-holds](backup-holds.md): How a reader keeps backups from expiring, and why the record is not in the destination.
 - [live-restore](live-restore.md): A restore into a running cluster was ordinary transactions, and is now a fix. How it knows what came after the damage.
 - [version-floor](version-floor.md): Working beside the last release only, and what a cluster below its version does.
@@ -106,13 +126,17 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 ## Transactions and routing
 
 - [wide-current-reads](wide-current-reads.md): Current reads past 256 ranges.
-- [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left.
+- [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left. **Partly superseded:** [smaller-core](smaller-core.md) undoes several.
 - [shorter-commit](shorter-commit.md): The first round beside the prepare, against parallel commits. What hurrying costs, and why resolves do not wait for company.
+- [tenants-together](tenants-together.md): Splits that fall between tenants, what each layout of an invoice costs, and why counters take no pattern.
 - [clearing](clearing.md): One queue for transfers among many busy keys. **Partly superseded:** who goes there by [one-commit](one-commit.md).
 - [one-commit](one-commit.md): Every attempt is a group, and what a group waits for. Hot keys over slow hops.
 - [dividing-the-replica](dividing-the-replica.md): Taking order, concurrency and the commit protocol out of `Replica`.
+- [smaller-core](smaller-core.md): Which mechanisms were deleted, which were kept, and what each loss costs.
 - [stripes](stripes.md): One turn on many cores, and why gets stay on the loop.
 - [stalls](stalls.md): Stalls of seconds that turned out to be the client's.
+- [probes-in-an-outage](probes-in-an-outage.md): A client's probes of ranges with the same replicas take turns.
+- [hot-keys-behind-a-queue](hot-keys-behind-a-queue.md): Shorter turns at a locked key, and rests that save packets.
 - [credits](credits.md): Flow control on each connection, which replaces the clients' limits in the next five entries.
 - [quiet-clients-and-elections](quiet-clients-and-elections.md): Leaving room for heartbeats after an outage.
 - [fewer-packets-in-a-queue](fewer-packets-in-a-queue.md): Sending a swamped node fewer packets.
@@ -208,6 +232,7 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 - [drill-on-many-machines](drill-on-many-machines.md): One distribution of keys and one ledger, from many load machines.
 - [starved-black-box](starved-black-box.md): Why the black-box test misses its demands for progress on a starved machine.
 - [outdated-scenarios](outdated-scenarios.md): Which older scenarios release 0.4.0 outdates, and their copies.
+- [scenarios-outdated-by-0.6](scenarios-outdated-by-0.6.md): The same for release 0.6.0.
 - [simulator](simulator.md): Whole nodes under faults, repeatably.
 - [black-box-test](black-box-test.md): Testing real processes from outside.
 - [operators-and-clouds](operators-and-clouds.md): The ordinary events that the black-box test lacked.
@@ -218,29 +243,35 @@ as it was when it was written, and may use older names. [The manual](../docs/REA
 - [bugs-found-by-review](bugs-found-by-review.md): The bugs that seeds missed, and why.
 - [strict-tests](strict-tests.md): Which loosened tests were put back, and which were right.
 - [weakened-promises](weakened-promises.md): The promises and caveats that a review of 0.4.0 found too weak, and what became of each.
+- [names](names.md): The private words that were replaced, and those that stay.
 - [tests-in-tiers](tests-in-tiers.md): Tiers, tests that no longer measure the machine, skips, and drawing planted faults.
 - [ci-time](ci-time.md): Lanes, the race detector, and the tests on two cores.
 - [callers-that-hang-up](callers-that-hang-up.md): Why the HTTP form of the black-box test failed on two cores.
 - [long-tests](long-tests.md): What the long tests showed before release 0.4.0.
+- [independent-check](independent-check.md): Every promise, judged from what clients saw under faults.
 - [earlier-checks](earlier-checks.md): Seeds and black-box runs of earlier commits.
 
 ## Measurements
 
 - [repair-results](repair-results.md): What is known of each of the repair's misses.
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
-- [the-hard-case](the-hard-case.md): Rewinding 209 GB on 54 slow disks, the undo that did not commit, and reading ahead in runs.
+- [the-hard-case](the-hard-case.md): Four runs on slow disks, from undos that did not commit to one of 301 GB that did, and reading ahead in runs.
+- [the-large-undo](the-large-undo.md): Why that undo never committed: look-ups inside the fence, lost plans and the coordinator's memory.
+- [the-undos-caches](the-undos-caches.md): Spreading over all nodes what grew with the rewind on its undo's coordinator.
 - [slice-of-thirty-six](slice-of-thirty-six.md): Credits and the gateway on 36 real servers, through the loss of a zone.
 - [where-the-time-goes](where-the-time-goes.md): The full load and the repair on 300 real servers, phase by phase.
-- [stragglers](stragglers.md): Asking other replicas for the last pages, and why starved nodes cannot all lead nothing.
+- [stragglers](stragglers.md): Asking other replicas for the last pages, and why starved nodes cannot all lead nothing. **Partly superseded:** asking twice by [smaller-core](smaller-core.md).
 - [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes after 0.4.0 cost in speed, availability and formats.
 - [one-turn](one-turn.md): Where a request's time goes, a sync that the turn starts, and why a direct write to the log gains nothing.
+- [held-rate](held-rate.md): How the rate held at a p99 of 20 ms fell below 0.5.0's and came level again, and thirty knobs measured at once.
 - [cost-on-twelve-nodes](cost-on-twelve-nodes.md): Why twelve nodes cost more in 0.5.0 than in 0.4.0, and what would win it back.
 - [cost-of-the-features](cost-of-the-features.md): What timekeepers and the features of 0.4.0 cost ordinary requests.
 - [runs-on-one-machine](runs-on-one-machine.md): The first release's benchmarks, with their commits.
 - [runs-on-many-machines](runs-on-many-machines.md): The first release's runs on up to 180 machines.
 - [runs-of-operations](runs-of-operations.md): Timings of operations, storage and the console.
 - [request-path-results](request-path-results.md): Comparing with older commits, and what the new request path still misses.
+- [figures-and-targets](figures-and-targets.md): Every figure of the manual beside its target, with those of earlier releases.
 - [missed-targets](missed-targets.md): What is known of each missed target.
 - [measuring-etcd](measuring-etcd.md): Giving etcd a fair ladder.
 - [scale](scale.md): What got in the way of scale.

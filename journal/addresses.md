@@ -21,3 +21,15 @@ mending the mistake loses that range. So while ranges still count on their prede
 addresses stalled in 5 seeds of 600. A node had announced a move, crashed before saving it, and announced another under the same revision, which everyone ignored.
 An old disk does the same. A node now saves a move before it announces it, takes the wall clock's seconds as the revision if they are higher, and claims its address again if it hears of a tie.
 A random step would have made ties rare too, but half of all second claims would then have lost to the first.
+
+## The finer rules, at `8fa4fda2`
+
+`ebb nodes lost 3` says that node 3 will never return. It asks you to confirm, and goes ahead only if all of these hold:
+
+- Node 3 does not answer.
+- Every range has a majority among the other nodes that answer, and any range that has no leader lacks only one replica. If not, start or trust nodes first. If their disks are gone too, see Recovering lost ranges.
+- Most nodes are up, if node 3 still has replicas.
+- The cluster is not a cluster of one that waits after a restart. Trust that first.
+
+At a terminal, the command then offers to trust each node that waits for node 3. With `--yes` it trusts nobody.
+If it ends with "outcome unknown", run it again. Until you do, the same command for any other node counts node 3 as lost.

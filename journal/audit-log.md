@@ -59,3 +59,44 @@ Three nodes on eight crowded cores, before and after afaa2b49, alternately. They
 
 `BenchmarkNoteRequest` on eight threads gives 1 ns of wall time for a current get, and 105 ns for a read as of a time, whose count takes one mutex. Neither allocates.
 `ebb audit --json` lists 19,106 entries in 0.19 s, and a full log of large ones in 0.25 s. A flood of 5,000 pins with reasons of 4 KB lost its own oldest 1,073, and an earlier split stayed.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+| Actions, by first word | Entries |
+|---|---|
+| `rewind` | A rewind or an undo has one as it starts, and one as it commits, fails or is cancelled. |
+| `fix` | A fix, or a restore into a running cluster, has one as it starts, and one as it commits, fails or is cancelled. |
+| `erase`, `check`, `freeze`, `pin`, `feed`, `user`, `settings`, `backup`, `node`, `ranges`, `split`, `clock`, `timekeepers`, `init`, `restore` | Each call that is carried out has one, even if things were so already. |
+| `read` | Reads as of a time, history, diffs, previews, feeds, watches, reads of a backup's rows and listings of this log are counted. So are the short pins that scans and previews take for themselves. |
+| `forced` | Writes that are forced are counted, even if they fail or reach no counter. The keys' histories have what was written. |
+| `denied`, `login refused` | Refusals for lack of a right or of a valid token are counted. |
+
+An entry names the user, the IP address of its connection, and the protocol: `native`, `http`, `console`, `etcd`, or `gateway` for any that came through one. A call that another node relays keeps them.
+
+The log holds no token, value or `--where` expression. A change names the spans that it was given, up to 2 KiB, and they stay after an erasure. A count names no key.
+
+Eight have no such transaction: `init`, the `restore` of a new cluster, `split`, `ranges recover`, `node lost`, `node trust`, `clock step` and `timekeepers replace`. Several of them must work while the meta range is down.
+The node saves their entry on its disk before it begins, and passes it on when it can. If it crashes in between, the entry says "outcome unknown".
+Before it answers, it gives the outcome to the meta range, or else to any other node that answers within 1.5 s. If the caller's time runs out first, the outcome is unknown. A split does not even begin until one of those has its entry, so one that fails may be listed as of unknown outcome.
+So an acknowledged action's entry survives the loss of any one disk, unless no other node could be reached. The action goes ahead even then, since it may be what ends the outage, and the node passes the entry to the first other that it reaches.
+A node keeps at most 1,000 entries for the meta range, and writes any more only to its own log.
+
+Counts are of requests, by user, address and minute. A scan makes many, and the later pages of a current scan count too, because they name a time.
+A node passes its counts on about every 5 s, and less often in a large cluster: every minute with 300 nodes. They go under the minute of the first of them. A node that stops loses those that it holds, and a retry may count some twice.
+Between two such times a node tells 16 addresses apart for one user and kind of request. Further ones share an entry without an address.
+
+Changes may take 16 MiB, which is about 100,000 entries, and counts as much again. Nothing is dropped for its age.
+
+Every backup holds the log, though counts and the entries for `backup run` may take an hour to reach an incremental one. A restore brings back all that the newest backup has, whatever `--at` says.
+
+## The finer rules, at `8fa4fda2`
+
+The audit log is in the meta range, so it is replicated and backed up, and no rewind reaches it. An entry gets there in one of three ways.
+
+- A change to the cluster's records, such as a grant or a pin, stores its entry in the same transaction. So the entry exists exactly if the change was made, and a retry adds no second one.
+- A few changes, such as a split or `ebb nodes trust`, have no such transaction, and some must work while the meta range is down. The node saves the entry on its own disk before it begins, and passes it on when it can.
+- Reads of the past and refusals are too many to list. Each node counts them in memory, and adds its counts to the log from time to time.
+
+The meta range's leader keeps the log within its size. It drops the oldest entries of the user and action that take the most room, so a flood of one action cannot push out the record of another.

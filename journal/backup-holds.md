@@ -1,6 +1,6 @@
 # Holds on backups
 
-**The problem.** `--keep` [deleted a chain that was being restored](bugs/expiry-deleted-a-chain-being-restored.md). More readers of backups are planned (a restore that runs on the nodes, `history` past the window), and a second deleter (the purge of erased bytes). So the fix had to be one rule for all of them.
+**The problem.** `--keep` [deleted a chain that was being restored](bugs/expiry-deleted-a-chain-being-restored.md). More readers of backups are planned (a restore that runs on the nodes, `history` past the window), and a second deleter (the purge of erased bytes). So the fix had to be one rule for all of them. [The purge](backup-purge.md) turned out to delete nothing, and needs no hold.
 
 ## Where a hold is kept
 

@@ -78,10 +78,75 @@ With S2, one run against SeaweedFS on the same machine gave 130 and 89.
 
 ## What is still missed
 
-[The manual](../docs/backup.md#speed) has the figures. The median rates are just under their target, and a full backup at first raised the p99 of writes five to eight times, against a target of 1.5.
+[The last section](#speed-at-release-050) has the figures. The median rates are just under their target, and a full backup at first raised the p99 of writes five to eight times, against a target of 1.5.
 
 The wrong guess was that the budget for long reads would be enough, since the rest of the work can go no faster than the reading. There were three suspects, which [were tried later](backup-latency.md):
 
 - The pages count as scans, which may spend ten seconds of saved time in one burst. Queries had the same trouble, and were given a class that saves nothing.
 - Encoding and compressing are not charged to the budget, and never yield within a block.
 - In the benchmark, the syncs of large files share a disk with the Raft logs.
+
+## The finer rules, at `8fa4fda2`
+
+A URL holds the backups of one cluster, and any other is refused. That includes a cluster restored from them, which needs a new URL.
+The first cluster to use a URL has it, even if it never finishes a backup. If two begin at the same instant, both may be refused.
+A URL that the cluster has used, and that now looks empty, is refused too, since its share may not be mounted. A schedule waits for it to return. To start afresh there, stop any schedule and run `ebb backup forget URL`.
+If a share goes while it is in use, nothing is written to its mount point or read from there. A scheduled backup goes on when the share returns. Any other backup, or a restore, may fail, and you then run it again.
+A first backup to a folder needs the file `.ebb-backups` in the `--backup-root`, since nothing else tells an empty share from its bare mount point. Create it once, while the share is mounted.
+So the root must be the share or lie within it, and not be a folder above its mount point. `ebb dev` creates the file itself. Later backups to that URL, and restores, do not need it.
+
+With `--keep 30d`, a chain is deleted once its last moment is 30 days old. The newest chain and the latest moment are never deleted, and without `--keep` nothing is. A backup that is failing deletes such chains too, so a full destination frees itself. Do not delete files by hand, or `verify` reports them.
+Before any chain is deleted, one node reads every byte of the latest. If that is damaged, the others stay, and a full backup follows. A schedule's increments go on during the reading, and a backup without a schedule waits for it.
+After the clock jumps ahead or the whole cluster has been stopped, ages catch up at twice the normal speed, so chains stay longer for a while.
+
+A restore into the running cluster **holds** the chains that reach its moment, at all of the cluster's URLs, and they do not expire. A hold lasts for about an hour after the last read, a preview's included.
+`ebb backup` shows the oldest hold, and `ebb backup release` ends them all.
+Only the cluster that takes the backups knows of holds. Before another cluster restores an old chain, restore from a copy or lengthen `--keep`.
+
+A backup is an ordinary read of the past, so it stops no traffic, though a full one slows it. It carries on if the command is interrupted or any node fails.
+While a full backup is slow or keeps failing, the chain before it still gets its increments.
+
+A schedule holds a pin, so that it can go on with an increment after an outage of the store. That pin does not let anyone else read further back.
+After a day without progress the pin expires, and the next backup is a full one.
+A schedule never gives up. A backup without one fails after a minute of errors, and is an increment only if the last was taken within the retention window.
+
+Every node loads its own replicas, and none serves until all have finished. It uses the oldest chain that holds the moment, since that has the most history. If a file is missing or damaged, it tries the next such chain, if that is known to have the same history. The first one after `backup stop` is not. If none is left, the command names the file, and the nodes stay empty.
+It also stops if a disk has under 256 MiB left.
+The restore goes on if you interrupt the command, and waits out a store that is down. Run the same command again to follow it. If its `--at` was an age such as `-5m`, give the timestamp that it printed instead. A node that restarts loads its share afresh.
+
+| | In the new cluster |
+|---|---|
+| Keys and history | As of the moment, with the same timestamps, tags and users. The pin `restored` keeps all of it for a week, **and all that is written meanwhile**. `ebb status` lists it as `collection held`. Run `ebb pin release restored` once you have made your repairs. |
+| Rewinds | Those that had committed can be listed and undone. Later or unfinished ones are listed as cancelled. |
+| Idempotency keys | A write that was restored is not applied again. One that was lost is. |
+| Audit log | That of the newest backup at the URL, whatever the moment. |
+| Users | Those of the **newest** backup at the URL, whatever the moment, so a revoked token stays revoked. The root token comes from the new nodes' certificates. |
+| Settings, ranges, named pins, checks and freezes | Those of the first backup at or after the moment. Flags replace settings and add split keys. Pins last for at least a week, and start no earlier than the restored history of their keys. |
+| Spans without dates | Kept. |
+| Erasures | All that the old cluster made, even after the moment or the last backup. Their keys are left out. |
+| The cluster's id | New. Restart long-running clients, and change `EBB_CLUSTER`. |
+| Feeds and watches | Not restored. The old cluster's cursors are refused, for feeds and listings. For as long as its greatest lag, a named feed can be added only with a time to start from. Have its consumer scan the keys again, and run `ebb feeds add` with `--from` the time of that scan. |
+| The times between the restored moment and the end of the restore | Refused as too old for a read, a diff, a plain rewind, `unchanged` and a feed's `--from`, since the old cluster may have had other data then. For etcd's clients they are compacted, so watchers list their keys again. A timestamp names no cluster, so if the old cluster runs on after that, restart the clients that you move. |
+| Backup schedules | Not restored. |
+
+A moment needs only the files of its own chain up to that moment, and the list of erasures. If the newest backup is damaged, `ebb backup list` shows what is left, and `--at` restores a moment of that.
+The users and the audit log then come from the newest backup that has them whole. A later one may have revoked a token, so only root's works until you have checked `ebb users` and run `ebb ranges confirm users`.
+
+### Speed, at release 0.5.0
+
+These are three runs on one idle AMD EPYC machine. Three nodes had two cores each, and shared one disk with the backup folder. The ledger's 511 MB of versions took 246 MB in the backup.
+Rates are for each node, before compression.
+
+| | Runs | Target |
+|---|---|---|
+| Full backup, idle | 92, 147 and 157 MB/s | 150 MB/s |
+| Restore, until the cluster serves | 127, 139 and 151 MB/s | 150 MB/s |
+| An increment of about 10,000 transactions, 3.7 MB | 138, 133 and 104 ms | |
+| An increment of nothing | 34, 32 and 35 ms | |
+
+A full backup gives way to traffic. In six runs with 500,000 invoices, the p99 of 2,000 transactions a second was 7.5 to 10 ms when calm, and 11 to 17 ms during the backup.
+That is 1.4 to 2.1 times the calm's, against a target of 1.5. The backup then took 2.2 to 2.7 s, and a long one has not been measured.
+
+```sh
+go test -tags integration ./test/backup -run none -bench Folder -benchtime 1x -invoices 800000
+```

@@ -65,3 +65,29 @@ whole block, which `TestSoundLargeBlocksPass` will tell of a new version.
 
 Pebble's ingestion takes a sequence number, and no later batch is visible until it has synced the manifest. Writing snapshots as batches would avoid that, but not atomically. So replicas put off applying for that moment, and the
 loop has nothing to commit. Heartbeats and reads go on, and writes wait as they did.
+
+## The finer rules, at `8fa4fda2`
+
+| With less free than | What stops |
+|---|---|
+| A quarter of the data | Settling waits until the threshold has passed the markers, unless a range has four. |
+| Two reserves | Settling waits unless a range has sixteen markers. It works on one range at a time, and so does a large deletion. Deleted data is compacted away at once, and blob files over a minute old are rewritten once a sixty-fourth of them is garbage. |
+| One reserve | The disk is **full**. The node takes no new data, and its replicas move if another node has room. |
+| Half a reserve | Snapshots stop, except one that would halve a replica's size and takes under half of the free space. Settling stops, except for keys that have since been deleted or overwritten. Collection waits for compactions. Large deletions pause, as described below. |
+| A quarter of a reserve | Deletes stop. A large one that has committed keeps its remaining keys locked until there is room. The log drops every entry whose effect has been flushed, as it does whenever compactions find no room. |
+| An eighth of a reserve | Compactions stop. One that cannot be divided may use three quarters of that too. |
+
+A compaction needs room for its output before it frees its input. So under two reserves, new tables end at up to 64 fixed keys, which keeps compactions narrow. If one still finds no room it is cut in two, and they run one at a time.
+
+With under half a reserve free, a deletion of over about 2 MiB of keys in all begins no further range until its earlier ones have been collected and compacted. It keeps its keys locked meanwhile.
+It does go on while a rewind waits for it. Start such a rewind with `--no-preview`, since a preview waits for the locks.
+
+A deletion takes room at first, since it stores a new version of each key until that leaves the window. One with over 2 MiB of keys in a range is refused if they, with those of the others under way there, would take over a quarter of the room that is left for deletes.
+
+What the next flush will take counts as used. A node that has met a quota, or whose flushes have failed for a second, as when it is out of inodes, counts as having nothing free. Status gives the cause.
+
+A range goes on with the members that have most room, as long as they are a majority. The others get no entries, and take a snapshot once the range has shrunk.
+Only when a majority is full does it refuse writes, other than deletes and rewinds.
+
+A node holds half of its reserve, or twice its data if that is less, in files in `store/ballast`. They count as free space, and the node removes them as writes need the room. So deleting keys works on a disk that another program has filled.
+If the other program goes on to take those bytes too, the log, the manifest and the `cluster` file draw on 64 MiB more, and reads go on. Neither is set aside on macOS, or on a file system without `fallocate`.

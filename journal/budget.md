@@ -92,3 +92,20 @@ key exchange, which took 0.3 to 0.45 cores. Clients now back off. With that and 
 
 Six runs of the whole test on two cores each, on a machine with a load average near 190, gave one pass, four failures and one that we cut off. Three of them never healed, because some rewind was always waiting behind others.
 The budget is not the cause: with 40 s to heal, three clusters of six failed so with the level held at its highest, and one of six as it ships.
+
+## The finer rules, at `8fa4fda2`
+
+| Work, most urgent first | Minimum share | It has no limit |
+|---|---|---|
+| Activity, previews and plans of rewinds | 25% | once a page has used half of its timeout |
+| Filters, sums and listings of transactions | 10% | once a page has used half of its timeout |
+| Other long reads | 10% | once a page has used half of its timeout |
+| Reading and compressing for a full backup | 10% | in a page that has used half of its timeout |
+| Sending and receiving snapshots | 5% | |
+| Batches: 32 writes or more with no conditions or reads, as from `ebb import`, and the staging of a fix | 2% | after waiting 500 ms or a quarter of its timeout, or while 1/128 of `--memory` is waiting |
+| Flushes and compactions | 1% | when the next memtable is half full, level 0 is 12 tables deep, or the disk is short of room |
+| Collection of old versions | 1% | once it is a minute behind |
+| Settling of rewinds' markers | 1% | once it is five minutes behind, or in a range with four markers |
+
+A large node lets collection and settling fall further behind: by half a minute for each GB that it holds, up to an eighth of the retention. So `ebb_unsettled_markers` can stay above zero for minutes.
+If compaction falls behind even without a limit, all writes are admitted more slowly.

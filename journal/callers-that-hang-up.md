@@ -115,3 +115,29 @@ The other is the nodes. One black box, with its fixes, checks and live restores 
 No run that was judged had a wrong answer. Six pairs are few, but both rows lean one way. The slow healings that were read all waited for a queue of rewinds of the same keys, which begin about as fast as they commit.
 
 The cause was not found. The steps of a rewind take about as long in both builds, though `later-rewinds` shows in more of the new one's. A selective rewind now also lists the jobs in each round. The comparison is not exact either: only new nodes give routes, and old ones refuse a few rewinds for a guessed counter. Next, run the same pairs without `--http`, and bisect.
+
+## On two cores of their own
+
+With nothing else on its two cores but the busy loops, the run of `TestCallersThatHangUpStarveBusyKeys` failed twice of twice. It failed three times of three after [the shorter turns at a locked key](hot-keys-behind-a-queue.md), and so did one run with `--deadlines`.
+In every run the call that missed its limit was a current scan. But it is not only busy keys that starve. About 10% of all gets succeeded when callers hung up, and 25% with deadlines, and those took 180 to 490 ms.
+The cluster is offered several times what it can serve, so most calls run out of time half done. HTTP callers have no [throttle](overload.md), and a node does not refuse a request that it is unlikely to finish. That is the next thing to try, and was not built.
+
+## A stray fence
+
+My first guess was more round trips. In the simulator, 20 rewinds of the same busy keys began a second apart, over slow hops. With the simulator's tiny limits the new build looked far worse: where 0.5.0 cleared them in 24 s, it had not in 20 minutes.
+But there only four transactions may change sides inside a fence, and a piece holds 32 bytes. With a real node's limits it went the other way. These are the seconds to clear after the last began, in one seed.
+
+| Hops; rewinds | 0.5.0 | `2acc451a` |
+|---|---|---|
+| 20 ms; all by tag | 17 | 15 |
+| 30 ms; half by tag | 58 | 41 |
+| 30 ms; all by tag | 82 | 58 |
+
+Real nodes showed it. Two clusters of five nodes, one of each build, shared two cores. Each took about 400 transactions a second on 240 keys in 30 ranges, and 40 rewinds of all of them, begun 200 ms apart. So 8 s is the least time.
+
+| Nine pairs each | Seconds until the last had ended: median, and worst | 0.5.0 beside it |
+|---|---|---|
+| Before | 9.4, 13.4 | 8.2, 9.5 |
+| With [the stray fence](bugs/aborted-repair-left-a-fence.md) turned away | 8.5, 10.4 | 8.1, 9.9 |
+
+What is left is the fence's own wait for the slowest range's locks. Its median is 20 ms, against 10 at 0.5.0. I did not find out why, and did not repeat the black box's pairs above.

@@ -17,7 +17,7 @@ would have to be read anyway. So would each write's previous value.
 if its pages cover every key. Catching up and following are one piece of code, and nodes keep nothing. It costs half an interval of lag, and a seek for each change.
 The index of changes finds the keys, one request covers all of a node's ranges, and a range with no write since A answers without opening a reader.
 
-Polling met the targets for rate and lag at its first measurement, and [missed the one for cost](#what-it-costs-writes). [Performance](../docs/performance.md#change-feeds) has the figures.
+Polling met the targets for rate and lag at its first measurement, and [missed the one for cost](#what-it-costs-writes). [The record](figures-and-targets.md#change-feeds) has the figures.
 
 `Replica.Closed` looks like a watermark and is not one: it counts time that no follower has confirmed, and a lock may still commit below it. The end of a read that succeeded has neither fault.
 
@@ -82,3 +82,29 @@ versions in the cache. The copy then held a filtered rewind that looked like a p
 ## Checks
 
 The simulator seldom gives two commits one timestamp, so `TestResumingAnywhereGivesTheSameEvents` uses a made-up history in which most timestamps have several.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+`writes` is in key order, and `before` and `after` are versions as in `ebb diff`. Unlike a diff, a feed also lists a write that leaves the value as it was.
+An add gives its amount and its result. A deleted span is listed as the keys that it held. A span delete or a rewind that changes none of the feed's keys has no event.
+
+Two commits can have the same timestamp, so resume by the cursor and not by `at`. A cursor that has been cut short, or that comes from another cluster, is refused. A restored cluster counts as another.
+It also refuses a `--from` between the restored moment and the end of the restore, since a copy made then may have writes that were lost. A feed from an earlier time steps over those times.
+A cursor is also refused with other spans or another partition, unless it comes from a feed of all keys or all partitions. To change them, start `--from` a time. A cursor of release 0.4.0 names no keys, and is refused with the time to start from.
+
+A rewind can change millions of keys, so it is divided into events of about 1 MiB. Every part but the last has `"more":true`, and each has a cursor of its own.
+The last part has no `writes` if its keys have been erased meanwhile. A transaction is divided in the same way only past 64 MiB. Each write counts for its key, both its values and 512 bytes.
+
+- **The pin follows the cursor,** within a minute. It expires once the feed is `--max-lag` behind, which is 7 days by default, so that a forgotten feed does not fill the disks.
+
+- `--exec COMMAND`: Exit code 0. The shell runs the command with about a second's lines as its input, one batch at a time, and not for watermarks alone. If it fails, `ebb feed` exits with 1. Let it exit only once its work is durable.
+
+Adding a feed again with the same settings changes nothing, so a service can do that each time it starts. If a restore or a recovery may have lost the feed, that fails until someone adds it with `--from`.
+A cluster may have 200 named feeds, each with up to 16 KiB of spans. Adding, opening and saving one need the meta range. Reading it does not.
+
+The client polls. It asks each node for the versions that its ranges got in a window of time, and sorts the answers. That is an ordinary read as of the window's end, so it
+waits for any transaction that could still commit there, and that end is the next watermark. Nodes keep nothing for a feed, and a write does no work for one. An idle range answers from memory.
+
+A consumer holds two windows, of up to 64 MiB each. A larger commit is read like a scan.

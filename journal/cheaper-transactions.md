@@ -1,7 +1,9 @@
 # Making a transaction across ranges cheaper
 
 **Problem.** In release 0.3.0 a transfer took 23 insertions in the engine for its 6 versions, and an invoice 60 for its 12. At saturation a Zipfian transfer cost 300 µs and 440 allocations on three nodes.
-The targets were 2.5 times the transfers for a CPU-second, 1.8 times the billing mix, and 0.15 of the allocations. All three were missed: see [the manual](../docs/performance.md#the-request-path).
+The targets were 2.5 times the transfers for a CPU-second, 1.8 times the billing mix, and 0.15 of the allocations. All three were missed: see [the record](figures-and-targets.md#the-request-path).
+
+Packed locks, scratch memory, shared allocations and the carrying of decisions were [later deleted](smaller-core.md).
 
 ## Each change alone
 

@@ -54,3 +54,16 @@ In the billing service, with a node killed before each incident's repair, the wr
 ## Not measured
 
 Nothing ran on more than twelve nodes. On 300, each check would have its node send 2,000 requests a second. One range that is down holds up the whole check. A rewind of millions of keys is judged before any later write is.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+| | |
+|---|---|
+| Rights | Declaring takes `history` over the keys, and `rewind` to freeze. A check waits while its owner lacks the first, and freezes nobody while it lacks the second. Anyone with `history` over all its keys sees it. Its owner and their administrators can change or remove it. Whoever may rewind them can clear it. |
+| Failures | Another node takes a check over, and misses nothing. It waits while a range of its keys or the meta range is down. If some sum is not zero, the new node first reads all the rows. |
+| History | A check pins none. If it falls out of the retention window it skips ahead, and says which times it missed. The counts last until it is cleared, but the breaks can be listed only as long as their history is kept. |
+| Erasures | A check stores counts, and no key or value. It leaves out erased rows, and the transactions of a sum that wrote one. Its own expressions stay as they were given, so quote no personal data in them. |
+| Backups | They keep the declarations. A restored cluster starts each check afresh, from the end of the restore. |
+| Limits | 64 checks in a cluster, and 16 for a user who does not administer it. Each has up to 16 terms and 16 KiB, and names 100 writers. |

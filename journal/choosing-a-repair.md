@@ -35,3 +35,34 @@ a request that browsers may ignore. So Confirm also spells out its plan, and the
 
 **The tag that appeared last** pointed at `v2/pay` on a live ledger whose damage was `v2/issue`: once tags name operations, a deploy's first payment follows its first
 invoice. Tags that share their name up to a slash are now offered together.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+`rewind` and `undo` show a preview and ask before they change anything. Without a terminal they need `--yes`. History stays pinned while the prompt waits.
+Writes go on meanwhile, so the command counts the changed keys again after the commit.
+`--no-preview` skips both counts. You then learn only after the commit that a span, tag or user matched nothing.
+
+If a preview needs a range that is down, it ends after 20 s, or `--timeout` if that is longer, and names the range.
+
+The preview of a plain rewind warns of transactions that also wrote outside the spans, since it would cut them.
+
+A preview by tag warns if the tag also wrote before T. It also spends up to 2 s looking for older damage: keys that still held such a write where the kept history begins. It says so if it did not finish.
+Some keys cannot be judged, and it counts those as unchecked. They are the keys that held a sum or a restored value at that point, whose writers are no longer known, and rewound keys with over 16,384 writes in the window.
+A deletion from before the kept history leaves no trace at all.
+
+- You confirmed a plain rewind at the prompt, and by its commit it would discard over twice the writes that you were shown. It may discard 100 more if the preview warned that a tag is still writing.: Freeze the keys, and preview it again. `--yes` sets no such bound.
+
+One more refusal can occur when the damage is older than the window. Suppose that you pinned only `invoice/` and `account/`, and that you leave `counter/`, whose history has gone.
+Ebb can then account for a transaction's write to the counter only while that write is still in force, and never for a span delete there. Otherwise it cannot check that the transaction wrote nowhere else, so it refuses.
+The preview prints a command that leaves every key that is not pinned. Run it only if everything else that those transactions wrote may stay. It needs `history` over those keys, so you may have to ask an administrator.
+With `--dependents cut`, such a transaction is counted and listed both as cut and as unchecked.
+
+- Writes to one key that a filtered rewind or an undo must judge one by one. Later good writes count only if they are deletions, if the key's numbers near 2^61, for `--doubtful` if they had conditions, and for `--dependents undo` if they are puts, or if it discards over 65,000 transactions or a long series of them.: 2.5 million on a node of 512 MiB, rising to 20 million at 3.4 GiB
+
+That command has an `--until` of the first rewind's commit, so it spares later writes under the same tag.
+
+- `--taken-back`: The transactions after T that are undone, discarded or cut, in the same form. An undo, and a rewind of over 100,000 listed keys, have no such list.
+
+Its record is kept for ever. If attempts failed or were held up, the record gives the reasons for the first and for the latest 11.

@@ -64,3 +64,26 @@ I first had it refuse if any transaction could not be judged. But an expression 
 
 The node adds them as it records the job, from the meta range and not from the policy that it last heard. So an old client or a raw request gets them too. The Go client asks a node for them before a preview, since it decides what a preview pins. At first it worked them out itself, and [older clients got wrong previews](bugs/old-preview-ignores-always-leave.md).
 The flag adds to the list and does not replace it: a second team that names its outbox must not drop the first team's counter. A user needs no right over those prefixes, or the setting would lock out everyone with narrow rights.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+The fate is `committed`, or `undone` if a rewind had taken the transaction back by `--to`. It is `cut` if only some of the listed writes
+were taken back, as when a counter was left. `in_force` says which.
+
+The file may be a listing as JSON or text, any lines of one, a list with one id on each line, or a table with a column named `id`. A table without a header needs the id in its first or last column.
+The flags that describe a file apply to it, unless they describe a `--keys-from`. So any
+script can decide what is damage. The rewind takes them all back at one timestamp, each whole and by the usual rule. It goes back to
+just before the first, so it needs no `--to`. Other filters narrow the choice further. The preview warns of ids that it does not find in force.
+The commands that Ebb prints name the same transactions with `--transaction-list`. The cluster keeps such a list for an hour after its last use, or for as long as its preview or its rewind's history.
+
+This lists the matching transactions once, when the command starts, and then rewinds that list. **It takes back none that commit later,** so
+freeze the writer first. The expression is not tried on keys that the rewind leaves. A transaction that it cannot judge stays.
+The preview, whoever applies it and the record are told how many do, and with `--yes` the command refuses unless you add `--skip-unjudged`. The preview also warns of matches before `--to`. The result and the rewind's record warn of any that came between
+the listing and the commit, until another rewind has taken them back.
+
+Every rewind then leaves those prefixes as if it had been given `--leave`, whichever client previews or starts it. Previews and records show as much of them as their reader has some right over.
+`--always-leave` adds to its list, and `--stop-leaving P` removes from it. `ebb rewind --ignore-always-leave` overrides that list for one rewind, but not the counters.
+An undo leaves what its rewind left.
+A rewind goes by the setting when it starts, so preview again if you change it.

@@ -96,3 +96,17 @@ Smaller blocks would hold only one or two of the longest keys. When the indexes 
 ## Left open
 
 Settling a million keys beside 20,000 requests a second took 21 s (`aftermath`, one run on a busy machine), where the engine alone needs under 2. We did not trace the rest, and take it for the budget's pace.
+
+## The finer rules, at `8fa4fda2`
+
+A range's **threshold** is the oldest time at which it can be read. It is raised through the Raft log. Pinned keys keep a lower one: the pin's time, or the time to which a later rewind went back. Each replica then deletes, at its own pace,
+every version that is hidden by a newer one at or below the threshold.
+
+- A deletion at or below the threshold reads as "never written", whether or not this replica has collected it. It is removed
+  after the versions that it hides, so a step can stop anywhere.
+- An unsettled marker keeps its keys' history from T on. Once it has settled, the chain of each key that it changed is kept until the threshold passes R, so that the rewind can be undone.
+- A pass ends by deleting the receipts that are over an hour old, and at or below their anchor's threshold.
+- With over 4,096 pinned spans in one range, the oldest pin holds the whole range.
+- A threshold rises four times in each retention window, and each range has its own times, so a node collects a little at a time.
+- A pass looks only for keys written since the previous pass's threshold, which the index lists. Each costs up to one block of the last level, since only that has the old version's timestamp. A run of 128 or more versions of one key goes in one range deletion.
+- Compaction returns the space, and gets more of the budget as garbage grows. When garbage is a fifth of the tables, or writes are few, the node also compacts each table whose deletions free an eighth of what that rewrites.

@@ -30,3 +30,27 @@ loopback. The console checks it on every node without logins, since a browser in
 - A rewind's writes all fall in one column, which flattened every other line. Rewinds no longer set the scale.
 - A preview's samples are cut to 1 KiB, so a document that differs after that would show no difference. The five shown are read again whole.
 - The drill's binary values filled six lines each. They get 24 bytes, where text gets 160.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+- A node works on 8 pages at once, and turns others away after 2 s. Starting, following and cancelling a rewind do not wait for them.
+
+- Values nested more than 32 deep, or with a name twice, are compared as bytes.
+
+- A file of transactions may have up to 64 MiB, which is about 2 million ids. Each user may upload one at a time.
+
+| To | You need, over the keys |
+|---|---|
+| See a key's current value, or the first page of current data (later pages are read as of the first) | `read` |
+| See the past, the timeline, changes, transactions, previews and results | `history` |
+| Start, cancel or undo a repair; add or release a freeze | `rewind`, and `history` for a preview. Computing fields needs `write` too. |
+| Declare a check | `history`, and `rewind` if it freezes |
+| See health, or declare counters | `admin` over all keys |
+
+```sh
+cd test/console && npm ci && npm run check    # needs Go, Node.js 20, and Chromium in PATH or $CHROMIUM
+```
+
+It type-checks the script, then drives Chromium through whole recoveries on real nodes. With `SCREENSHOTS=DIR` it saves a picture of each page.

@@ -31,3 +31,11 @@ Two more checks were made once, and are not tests:
 
 The disruption budget goes by readiness, so an automatic drain of several machines can stop a second node before the first has caught up. That stalls ranges and loses nothing.
 A probe that means "this node has caught up" would close the gap, and allow rolling updates.
+
+## What is tested
+
+| File | Tested | Not tested |
+|---|---|---|
+| `Dockerfile` | Its build commands, given only the files that it copies, make a program that needs no libraries. | Building or running the image. |
+| `nodes.yaml`, `init.yaml` | Every field exists in Kubernetes' own types. Local processes with the same arguments answer the probes, form a cluster, pass a repeated `init`, and survive a crash beside a dead node. | Scheduling, cluster DNS, real volumes and their permissions, memory limits, evictions, and the `kubectl` commands on this page. |
+| `dashboard.json` | Running nodes report every metric in it, and `promtool` accepts every query. | Importing or viewing it in Grafana. |

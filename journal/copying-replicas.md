@@ -51,3 +51,12 @@ Letting followers send would need a new protocol, since the leader must keep the
 The model counts no CPU and no traffic. Data that does not compress, or nodes as busy as in the last row above, should take two to four times as long.
 
 A move was given up if it ran under 4 MiB/s, and sixteen moves may share the rate. So the deadline now follows the setting.
+
+## The finer rules, at `8fa4fda2`
+
+A snapshot is a range's records, versions and receipts, in order. It travels in pieces of 1 MiB, compressed by S2, within the copy rate. Only a leader sends one, so when a node is rebuilt, a busy leader hands ranges to voters that have nothing to send.
+The receiver checks each entry's order, bounds and encoding. Up to 2 MiB is
+applied as one batch, and snapshots that arrive together share a flush. A larger one is written to tables in `incoming/` as it arrives, and
+these replace the old data in one step. A node of 256 MiB sends one of those at a time and receives one; each further 128 MiB allows one more.
+
+Until the receiver has caught up, the sender keeps on disk all that it has logged since the snapshot, for any range. It gives that up at half of its free space or at two reserves, and then sends another snapshot.

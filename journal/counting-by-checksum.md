@@ -49,4 +49,4 @@ The builds `29296da6` and `2080aec2` ran in turn on an idle machine, with three 
 
 In one run on 300 real nodes, the count and the look-up took 186 ms, from 1,590.
 
-A tester compared over 12,000 such counts on real nodes with full recounts, and found none that differed.
+A separate test compared over 12,000 such counts on real nodes with full recounts, and found none that differed.

@@ -109,5 +109,39 @@ The next thing to try is a rest no longer than the queue has lasted, or the kern
 
 ## What is left
 
+The first paragraph below has [since been cured](hot-keys-behind-a-queue.md), and so have [the rests for a lack of CPU](bugs/a-busy-node-told-its-clients-to-rest.md).
+
 On 300 keys, the real lost zone still fails hundreds to thousands of calls. No leader is lost. But the clients take 10,000 of the 12,000 packets, since TCP acknowledges both halves of any call that takes over 40 ms. The nodes' hops then take 20 to 40 ms, and keys with seven writes a second fall behind their locks.
 A threshold of 4 or 8 ms in place of 20 gave 290 and 2,284 failed calls, against 1,368, which is noise. Fewer connections, through a gateway, are the cure.
+
+## The finer rules, at `8fa4fda2`
+
+- **Credits.** Each write on a connection grants the writes that its sender has read. An end stops while three of its own are overdue, and all that waits shares its next packet. Heartbeats may make that eight.
+  Overdue means later than the path's quickest round trip explains, so distance costs nothing. A path that grows longer passes for a queue at first, and loses 1 ms of that every 5 s.
+- **Rests.** A node that has over 32 clients tells them of any queue that all its neighbours meet. From 20 ms on, each client rests for eight times that after a write, up to a second.
+- **Pings and probes** grow rarer while answers are slow. A client can thus take 2 s to notice the end of a long outage.
+- **Elections.** While heartbeats show a queue, a node [holds fewer at a time](quiet-clients-and-elections.md), and repeats its messages later.
+- **One dial at a time.** When a node falls silent, calls to it fail, but their connection is kept for 30 s, and is used again if it answers. Beside it, one attempt to connect lasts 2 s.
+  A caller of over ten nodes first waits up to 5 s, and its attempts last up to 7 s. The clients of one process make at most 64 connections to a node at a time.
+
+A connection to a node or a client of release 0.5.0 has no credits.
+
+## Repeated runs, at `2acc451a`
+
+These had their limits unchanged. Two ran at a time, on 32 cores with a load average of 45 to 200. Seven runs of each were all that there was time for, where the aim was ten.
+
+| Test | Passed | Failed calls | Well from second |
+|---|---|---|---|
+| The squeeze | 7 of 7 | 447 to 545 | 21 to 24 |
+| Overlapping faults | 7 of 7 | 945 to 1,528 | 18 to 21 |
+| Those two under a light load | 7 of 7 each | 137 to 309 | 15 to 19 |
+| A hot key | 7 of 7 | 37 to 1,879 | 6 to 18 |
+| The lost zone | 7 of 7 | None | |
+| The lost zone with hot keys | **1 of 7** | None in four runs; 23, 50 and 4,547 | |
+| `TestOverload` | **3 of 7** | | |
+| `TestFleetRecoversFromCongestion` | 10 of 10, which are one seed in virtual time | None | |
+
+With hot keys, three runs failed only since the p99 was over a second in a few seconds that it may not be. Each had the fourth and fifth after the cut among them.
+So that test cannot be expected to fail. `TestBusyCountersTimeOutOverSlowHops` shows the cause in the simulator: 434 of 27,419 calls fail, on 60 counters over hops of 30 ms.
+
+`TestOverload` served 84%, 86% and 89% of the peak in the runs whose peak was 138,000 or more. The others found peaks of 82,000 to 109,000, and then served 42%, 74%, 113% and 115% of those. So here it measures the machine's other work. It has not been run on a quiet one at this commit.

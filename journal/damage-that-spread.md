@@ -41,3 +41,22 @@ The search has not been timed on a large incident.
 ## Not built
 
 Taking back the fewest transactions is a sweep forward in time, since each one that goes can mend or fail later guards. The list is only the first step of that, and can be too long.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+For this, one version of each transaction keeps its conditions, for as long as that version exists. They name keys, but never hold a value that a key was required to equal.
+Conditions on keys that the transaction itself puts or deletes are not kept, since it builds on those. The list says what it could not see:
+
+- what a program learnt from a get, a scan or a transaction's reads, and why a transaction took its second branch;
+- transactions from before cluster version 4, and those that only deleted spans;
+- conditions past the first 512 bytes of a transaction, which it counts;
+- transactions that wrote outside the rewind's spans, if you may not read the history of all keys or that is gone;
+- the conditions that a cut transaction had on a key that it overwrote, though it names such transactions;
+- for an undo, transactions from before the rewind that it undoes, if that history is gone.
+
+In the last four cases, or if the search ends early, JSON has a line with the member `unseen`.
+
+A condition on when a key was written, on a span, or on a value of over 64 bytes counts as failed if the key would have held anything else.
+The search reads every version since the rewind's time, or for an undo since that of the first rewind in its line. It ends at 100,000 transactions.

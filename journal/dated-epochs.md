@@ -38,3 +38,23 @@ The other option was to stall until the meta leader changed the epoch. That woul
 - The clocks of machines that are off no longer count. If most of a cluster goes down one node at a time, the rest date their writes by their own clocks.
 
 **Earlier releases.** The doubts in the meta range are the same record as before. A note left in a folder counts as a doubt until the node has put it on record. It then runs to the next confirmation, which for a node that stayed off is long after the upgrade.
+
+## The finer rules, at `8fa4fda2`
+
+An epoch is **dated** or **undated**. In a dated one, a write needs a majority of the timekeepers' wall clocks to be within a second of cluster time. A timekeeper with a wrong clock is replaced if another node is as well placed, or if there would otherwise be no such majority.
+If half or more of the running nodes' clocks disagree, an undated epoch begins, after a pause of up to about a quarter of a second. If the meta range is down just then, writes wait for it.
+
+With each undated epoch the cluster records a **doubt**: a span of cluster time in which dates are refused for good. It begins when most clocks last agreed, as a rule a few seconds earlier, and ends when most agree again.
+Clocks that are set back show earlier dates, so it also reaches back by as much as most of them have been behind.
+`ebb clock` lists the doubts. To name a moment inside one, find its timestamp with `ebb activity` or `ebb history`.
+
+| While | These are also refused |
+|---|---|
+| Most wall clocks are over 5 s from cluster time | All dates and times of day |
+| Most wall clocks are over a second from it | All ages, such as `-5m` |
+| Too few timekeepers, or only half of the nodes, are in reach | Recent dates and ages, starting a few seconds before the meta range last heard most nodes' clocks. With only half of the nodes in reach, every age is refused if a clock disagrees, if the timekeepers are out of reach, or if the node that is asked has restarted since then. |
+| Most nodes are out of reach | The same dates, and all ages |
+
+A node that finds no clock wrong, and only cannot tell, refuses as unavailable. Every client then asks another, so a node that is cut off fails no call.
+
+An age is measured by the wall clocks. So after a pause of every machine, it leaves the pause out until most wall clocks have been put right. If they are all stepped during a full stop, it counts the step as time that has passed.

@@ -66,3 +66,8 @@ queries' property tests keep spans of a single key. Nine planted faults are caug
 - A replica may take a while to survey a queue that shares its range with many live keys and other deletions. The first reader after a change of leader then steps over the rest, once.
 - The planner of a filtered rewind is still quadratic in overlapping span deletes that are themselves chosen ([the repair at its limits](repair-at-its-limits.md#left-open)), and their records still do not count towards a range's size.
   A snapshot's receiver no longer holds them in memory.
+
+## The finer rules, at `8fa4fda2`
+
+A node remembers **dead spans**, in which every key's newest version is a deletion, and scans and span deletes skip them. Scans find them, and so does each replica after every 3,750 deletions.
+A write inside a dead span splits it. A span is not skipped by a read, or an unsettled rewind, that goes back to before its last deletion. Spans of 256 keys or more survive a restart.

@@ -98,7 +98,7 @@ No search can be complete, since history ends. A tenant's counter is deleted on 
 | **The deletion keeps the number, and the next draw goes on from it** | Chosen. The guard moves from the repair to the draw, which needs no history. |
 
 The number is the deletion's value, so logs, snapshots and backups carry it with no new field. Collection and a full backup keep such a deletion, and clients never see its value.
-An add on top of it is stored as an add of the sum, so chains replay as before. A put must pass the kept number, which stops a service that counts by compare-and-set until `ebb add KEY 0` brings the key back.
+An add on top of it is stored as an add of the sum, so chains replay as before. A put [is refused](bugs/put-drew-a-block-from-a-deleted-counter.md), which stops a service that counts by compare-and-set until `ebb add KEY 0` brings the key back.
 A group's lock holds writes as they were asked for, so these few run alone. A span delete that is too large to list its keys is refused if it has a counter.
 
 So a declared counter goes back only when an administrator names it and forces a lower number, and a deleted one no longer refuses the revival of another tenant's records.

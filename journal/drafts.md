@@ -108,7 +108,7 @@ A revert still takes an add back by adding its opposite. Switching it off would 
 
 ### Measured
 
-[The manual](../docs/performance.md#fixing-a-field) has the runs. Three million keys took 10 to 20 s, where separate transactions took 21 to 32. Transactions across ranges went from 18,000 a second to 47,000.
+[The record](figures-and-targets.md#fixing-a-field) has the runs. Three million keys took 10 to 20 s, where separate transactions took 21 to 32. Transactions across ranges went from 18,000 a second to 47,000.
 Less what the traffic takes, a commit cost 110 processor-seconds in both of the last runs, reading included, and settling 80 to 120 more. So the 60 that I estimated was about right for staging, but I had left settling out.
 The two runs differed only in how the nodes' budget paced the same work: the quick one raised others' p99 five to nine times, and the slow one doubled it.
 
@@ -136,3 +136,11 @@ For that, the coordinator must reject the drafts that add to a key once its numb
 - The model first missed the draft that outlives one whose write it read. Its amounts did not depend on what was read.
 - I took a staged version for one that collection could ignore. It cannot be deleted, and settling stores it [behind a pass](bugs/collection-revived-a-settled-fix.md).
 - The model's first long run failed, for the undo of a plain rewind that had cut a transaction. That may cut, so the judge was wrong.
+
+## The finer rules, at `8fa4fda2`
+
+The coordinator then lists the keys that have changed meanwhile, and has those planned and staged again. It repeats that until a round is short, and a last time inside the fence. So no writer can keep a fix from committing.
+Only the stretches of keys that the fix concerns are fenced. The staged versions outlast a failed attempt, but a coordinator that takes over starts again.
+
+A draft is stored in the meta range for a day, and its coordinator stages it. Any change to a key that a transaction read leaves it out, with all that build on it.
+Each version names the drafted transactions that made it, so a later fix finds any that have been applied.

@@ -1,6 +1,6 @@
 # Checks of earlier commits
 
-[Testing](../docs/testing.md#results) has the latest check.
+[Testing](../docs/testing.md) describes these checks.
 
 These ran on one machine of 32 cores, beside other work.
 
@@ -43,3 +43,22 @@ These are of release 0.2.0, and the last three rows predate some of its fixes.
 | 25,000 from 65,000,000 | `a8662c73` | [A preview waited for ever](bugs/preview-waited-for-ever-for-the-meta-range.md) |
 
 So about one seed in 25,000 still found something, though the last three finds cost only time. A clean batch of 50,000 does not show that none is left.
+
+## The checks of release 0.5.0
+
+These ran side by side on one virtual machine of 32 cores. The two commits differ in one fix to recovery. 
+
+| Run | Commit | Result |
+|---|---|---|
+| 50,000 seeds above 66,000,000: 38,000 of the default sizes, and 6,000, 3,000, 2,600 and 400 with `-nodes` 3, 5, 7 and 30 | `211e2dd6` | None failed |
+| The black-box test for 15 minutes each: `--nodes 7`, `--etcd`, `--http --deadlines`, `--secure --cores 4` and `--power-loss --nodes 3 --cores 4` | `211e2dd6` | No violation in 3,126,726 calls, 798 faults and 4,137 rewinds |
+| The same for three minutes, with `--nodes 30 --rate 1000` | `038e00c6` | No violation in 188,152 calls, 35 faults and 263 rewinds |
+| `ebb drill --ledger --nodes 9 --invoices 3000000 --corrupt 3000000 --deploy-run 256 --deploy-width 4096 --deploy-rate 0` | `038e00c6` | No wrong answer in 3,049,793, and the books balance. No call failed, and the longest stall was 1.03 s. |
+| An independent load and checker, which are not in this repository. They run feeds, backups, erasures, restores, recoveries and the audit log together under faults, through the Go client. | `038e00c6` | No violation of P1 to P14 in six runs. On the commit before, they found [a false report of a recovery](bugs/overlapping-recoveries-reported-a-second.md). |
+
+## Suspected and not tried
+
+- The simulator is blind to size, threads and the transport. It accepts a history that says that its oldest versions have expired. Where history outside the spans has gone, it accepts a refusal, or with `cut` an extra cut, of a transaction that wrote there.
+- On a machine with three or more times as much work as cores, the black-box test often misses its limits, above all over HTTP with a node that loses packets or has a wrong MTU. Callers that hang up [make it much worse](callers-that-hang-up.md).
+- Under faults, nothing checks that a live restore has exactly one audit entry, or that it names keys which are erased while it runs. No test expires its backups in mid-run, and the storm accepts a missing file when it races an expiry.
+- Suspected from reading, and not yet tried: that two copies which claim a node in the same second are both refused; that repeated restarts, or short keys before long ones, let a deletion spend a full disk; a real container's memory limit; and the memory of a small node with hundreds of GB.

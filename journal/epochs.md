@@ -82,3 +82,33 @@ A machine that is reverted with its memory is noticed by its neighbours' monoton
 | Compare monotonic clocks with the keepers when a neighbour has missed two heartbeats, or the time leaps | Built. In the simulator the node notices within 0.25 s, and an election takes 0.6 s. |
 
 It narrows the gap and does not close it. Writes and current reads [wait for the comparison](bugs/reverted-leader-acts-before-it-notices.md), but a loss of under about 2.5 s is not seen. So the case is now among the assumptions.
+
+## The finer rules, at `8fa4fda2`
+
+| Nodes that are up | Timekeepers | May fail at once | Must return to begin an epoch |
+|---|---|---|---|
+| Six or more, in one zone or at least three | 6 | 2 | 4 |
+| Five, or more in just two zones | 5 | 2 | 4 |
+| Four, without zones or in four | 4 | 1 | 3 |
+| Three, or four in two or three zones, of a cluster of four or more | 3 | 1 | 3 |
+| Two, of such a cluster | 2 | 0 | 2 |
+
+After a full stop, that many are not enough: a cluster of more than three waits for every node, or for an operator.
+
+Among three or five timekeepers, one that restarts counts as failed until the next epoch, since it may have come back with an old disk.
+It can still help to begin that epoch if a neighbour has vouched for its disk, as after a clean stop or a crash of only its process.
+If nodes are stopped more than about 2.5 s apart, the timekeepers move to those that stop last, and those are the ones that must return.
+
+In a cluster of up to three, every node is a timekeeper, and a write needs no more nodes than its range does.
+
+The timekeepers are spread over zones, and then over hosts. With three zones or more, writes go on without any one of them. If the zones are so uneven
+that six timekeepers would not allow that, there are fewer. Without zones, the same goes for hosts. Among equal nodes, the cluster avoids those that have a wrong wall clock,
+that are slow, draining or stopping, or that hold the meta range. A node that is being decommissioned is not removed until it has been replaced.
+
+Each set of timekeepers is an **epoch**. A new epoch begins when a timekeeper has been silent for about 2.5 s, when one restarts, and when a better choice appears, as when a zone returns.
+Writes pause for a few milliseconds while it does. So timekeepers may fail two at a time, a few seconds apart, for as long as the meta range has a majority.
+
+Writes do not need the meta range, but a change of epoch does. So does the first epoch: after an upgrade from release 0.3.0 or earlier, writes begin once the meta range has a leader.
+If some nodes stay off then, run `ebb nodes trust --all`.
+
+`ebb status --check` passes only when the timekeepers are all up and as well spread as they can be, and every node has stored the epoch.

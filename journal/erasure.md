@@ -38,7 +38,7 @@ A job with a coordinator would need taking over. Instead the meta range's list g
 The list has an edition of its own, since the policy changes with every move of the horizon and would have carried a megabyte each time.
 Purging is confirmed twice over, because a node that has answered could still be sent a snapshot by one that has not.
 
-Backups are not rewritten, since one erasure would then cost a full backup of every chain. Each destination gets the whole list, named by its length, so a late upload cannot replace a newer one.
+At first backups were not rewritten, since one erasure seemed to cost a full backup of every chain. [Now they are](backup-purge.md), after the nodes. Each destination gets the whole list, named by its length, so a late upload cannot replace a newer one.
 
 ## Where values hid
 
@@ -92,3 +92,33 @@ A cluster with no erasure was timed on a quiet machine, with the benchmark `3x2/
 - **"A feed should tell of an erasure until it is hidden."** With one node down, each etcd watch would have been cancelled again as soon as it reopened. Each range now keeps the time at which it hid the keys.
 - **"The backlog goes soon after a node returns."** In the simulator it does. A real follower keeps its copy for ten minutes from the last silence, so under the black-box test's faults nothing was ever purged. Now a follower lets go in five seconds if an erasure waits. The leader still keeps all that the voter lacks.
 - **"Every node has confirmed" covers every process.** A running clone of a node is never asked, and the simulator had one answer a read of the past. That is a stated limit.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+An erasure also waits until 6 s have passed since any node restarted or was removed. In that time, a lost node that still runs, or the original of a clone, stops giving history.
+
+Purging waits for the window because a repair must see all of a transaction's writes. It also waits for a moment with no rewind under way, for a minute or two if a rewind's records may quote the keys, and for the entries kept for a node that has been away.
+
+One erased key fails a whole transaction, or a whole get of many keys. The error of a resent transaction also says if its first copy applied, or may have. A span delete may cross erased keys.
+But no automatic [idempotency key](http.md#idempotency-keys) can be remembered at an erased key. So a transaction that has one, and only deletes spans, is refused if it begins at an erased key and also deletes others. Begin it after the erased keys.
+Callers' own keys are remembered under the prefix `\xff\xffreceipt/`. An erasure spares the receipts there, which hold only hashes and expire with the window.
+
+A rewind takes back the rest of a transaction that wrote erased keys, and still counts that transaction. A later write to an erased key can still be why one is kept, until the key is purged.
+From then on, a repair that goes back before the erasure needs the history of all other keys, or must `--leave` those that have lost theirs.
+An earlier rewind's `--transactions` and `--taken-back` then fail as too old, if a purged write decided what it kept, discarded or cut. Its `--changes` and `--conflicts` still work.
+The `--where` expression of an earlier rewind or saved preview may quote a value. So an erasure of any keys in its spans removes it.
+A saved preview of such a repair cannot be applied once the purge has begun, unless it was made after the purge.
+
+An erasure waits for a destination that looks empty, as a share does when it is not mounted, or that now holds another cluster's backups. If its own are gone for good, say so with `ebb backup forget URL`.
+If a destination loses its list of erasures, `verify` and every restore fail, and name the file. The next backup or erasure writes it again.
+
+A node that returns with a disk from before an erasure catches up before it answers, and purges its files again. No node can tell its disk from such a one. So after any restart, it answers no read of the past until it reaches that range's leader or the meta range's.
+If the range's other nodes have all stopped, `ebb nodes trust` lets it give the pinned history that it has.
+A machine that is reverted with its memory catches up in the same way, but only from the moment that the node notices.
+A node that has restarted answers no preview or search of transactions until it has heard from the meta range.
+
+To purge, every node reads all its versions, and its tables for those that have been collected. It blanks what stored conditions compared the keys with. It flushes, replaces its Raft log, and compacts its index and the tables around the keys. It also rewrites each blob file that has any garbage. Erasures that come due together share that work.
+
+On three local nodes with 200 ranges, 220 MB of data and no backups, hiding a prefix took 0.1 s, and purging took about 10 s. A full list of erasures did not change the median time of a get or a put, and cost the nodes 3% to 7% more CPU.

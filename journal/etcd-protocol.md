@@ -87,3 +87,43 @@ logic with the router 10%. What is left to gain is in gRPC's cost for each strea
 A transaction's single keys were read 16 at a time, so that their values could not outrun the memory budget: 63 rounds in series for 1,000 keys. Past 16 they are now one
 scan over point spans, whose pages are counted as they come. On a busy machine that took 1,000 keys from 29 ms to 17 (`-bench WideCalls`). Growing the batch while values
 stay small was the other option, and bounds nothing, since the next value may be a mebibyte.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+| To | The user needs |
+|---|---|
+| Read the present, or compare | `read` |
+| Read at a revision, even one that it was just given | `history` |
+| Watch | `history`, since a client resumes at a revision |
+| Put | `write`, and `read` for the previous value |
+| Delete | `write` and `read`, since the answer counts the keys that existed |
+| Compact | `admin` over every key |
+
+Both branches of a transaction are checked, though a gateway passes over one that can never run. The STM helpers read at a revision by default, so grant their users
+`history`, or choose the isolation `RepeatableReads`.
+
+The node retries through a failover by itself. It gives up just before the call's deadline, or after 15 seconds if
+there is none. The trailer `ebb-cause-bin` has Ebb's own account of a failure, such as the range that was unavailable.
+
+A node that finds it was paused for over 5 seconds retries none of its writes, refuses what waited on its connections with `no leader`, and closes them.
+A request that stops arriving for 2 seconds gets `no leader` too. So does one that waits 10 seconds behind others on its connection, if the node is short of memory for requests.
+
+A node that has reached neither the meta range nor enough other nodes for 8 seconds sends its clients elsewhere, and takes none until it does.
+If that is so of every endpoint, a call gets the client's own error for a failed connection. A node that is stopped with SIGTERM sends its clients elsewhere and finishes their calls first. One that needs over 15 seconds more gets `no leader` or `DataLoss`.
+
+- **Revisions are not consecutive.** Every header revision is a snapshot of the whole cluster, and can be read at once
+  on any node. That of a read has every acknowledged write, unless the read is serializable or the timekeepers do not answer within 100 ms. It moves on even if nothing changes. A rewind gives the keys that it restores a new `mod_revision`.
+- **A cancelled watch's `compact_revision` can be up to 30 s inside the window,** since the window's edge keeps moving. After a restore, the revisions that the backup lacked are compacted too.
+
+- **A current `Range` may cover at most 256 ranges that are being written.** For more, name a revision or, outside a transaction, set
+  `serializable`. Such a read still includes every acknowledged write. A `Range` with a limit, by itself, needs only the ranges up to its last key.
+  Past 256 ranges, its `count` of the later keys is serializable.
+- **A branch may not put a key that it also deletes,** even by a delete with no end, which etcd lets through.
+- **Limits:** keys of 4 KiB, values of 4 MiB, and transactions of 16 MiB with 2,500 compares and 2,500
+  operations in each branch. A delete may remove 100,000 keys from one range. An answer may take up a sixteenth of the
+  node's `--memory`, counting 160 bytes more for each key: page through more with a limit and a revision.
+
+`go test -C test/etcd ./...`, which needs npm, runs etcd's Go client with its STM helper, `etcdctl` and the npm `etcd3` client through failovers.
+It also compares Ebb's answers to random requests with etcd's. For more of those, add `-run SameAnswers -args -seed 100 -seeds 50`.

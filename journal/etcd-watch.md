@@ -41,3 +41,16 @@ That still built every event for every watcher, which [stalled the node's other 
 ## Result
 
 At 1,000 writes a second an event reached etcd's Go client 16 ms after its timestamp at p50, and 44 ms at p99. etcd pushes, so it should be quicker; it was not measured. A poll every 20 ms was chosen as a bound on what an idle watcher costs; no other interval was tried.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+- **The node polls,** every 20 ms, or up to every 100 ms when it is busy. An event takes about half of that to arrive.
+- **The events of one revision are in key order** within each transaction. Two transactions can have the same revision.
+- **An event that creates a key has `create_revision` equal to `mod_revision`,** so that `IsCreate` works. Any other put has 1.
+- **A revision that is too large for an answer cancels the watch as compacted.** A large rewind does that. Read the keys again and watch from there, as after any compaction.
+  The same error means that the revision before the watch's start has left the retention window.
+- **A quiet watcher that asks for progress is told its position every 5 seconds.** Without that, one that has had no event for the whole window is compacted when it reconnects.
+- **A header's revision is the watcher's own position,** and not the cluster's newest.
+- **A node takes about 60,000 watchers.** A slow client, or a range that is down, holds up only its own watchers. A large rewind of watched keys delays them all while the node reads it.

@@ -73,3 +73,11 @@ A listing usually finds no ticket, and writes nothing. A start costs one more re
 The console is the client of its own rewinds, so a stall of its node ends the attempt. One of under 5 s goes unnoticed, while the browser still waits.
 
 A token that was used again returned its first job whatever the new plan said, which reported success for a rewind that never ran. It is now refused.
+
+## The finer rules, at `8fa4fda2`
+
+A client dates its tries by the latest time that a quorum of the timekeepers is known to have reached, which every answer tells it. So no one clock can make a try seem newer than it is.
+It also sends the highest clock that it has heard, and falls back to a leader's if that is over 250 ms behind.
+
+Each try has a date and a number. A node serves each number once, and refuses a date over 10 s old. The sender of a transaction of 1 MiB or more **renews** the date while it waits, since copying it may take longer.
+A range refuses a try that is dated before a rewind of its keys. When a node writes on behalf of a caller, it dates no try later than the expiry of the caller's request. An etcd write counts as sent when its caller last answered a ping. A sender that cannot reach a node sends its tries through a third node, which passes them on unchanged.

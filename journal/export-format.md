@@ -32,3 +32,25 @@ read. The package's tests, which include a 24 MiB line, took 7.6 s; with `ReadSl
 **Files as people save them.** We ran 90 altered copies of two small files (byte order marks, UTF-16, semicolons, title
 rows, blank rows and so on) through the reader. None was misread or crashed it. Two ordinary forms are refused with a message, on purpose:
 lone carriage returns as line ends, and a space after each comma, where nobody can tell whether the space is part of the value.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+An export is one snapshot, in JSON Lines or, with `--format csv`, in CSV. Every line is a row of data, but for the header of CSV. The first marks it as an export, and the last also has a row count and a checksum.
+Tables covers Parquet, and imports of whole rows.
+
+```
+{"ebb_seal":"begin","as_of":"1799157660000000","key":"invoice/41","value":"open","at":"1799157601234567"}
+{"key":"invoice/42","value":"paid","at":"1799157612345678"}
+{"ebb_seal":"end: 3 rows / checksum 6d4f0c2a9b1e7735 / as of 1799157660000000","as_of":"1799157660000000","key":"invoice/43","value":"open","at":"1799157623456789"}
+```
+
+An export of no rows is a line with only a tab, or a header that ends in `ebb_export_of_no_rows`.
+
+Import refuses an export that is cut off or changed, unless given `--no-verify`. Sorting the rows is not a change, if the header of CSV stays on top.
+With `-o`, the file appears only when it is whole, and only its owner can read it. A stream such as `/dev/stdout` is added to.
+
+CSV has the columns `key`, `value`, `key_base64`, `value_base64`, `at` and `ebb_export`. A cell that a spreadsheet would
+run as a formula gets a leading `'`, which import removes again from exports only. Binary data, line breaks and text such
+as `;=` go in the base64 columns.

@@ -52,3 +52,15 @@ Nearer the peak it did collapse, and [two more rules](bugs/main-service-held-bac
 
 Requests count alike, whatever their size. Scans and batches are paced by [the budget](budget.md). A rate is for each node, since one for the cluster would need the nodes to agree on shares.
 Users that flood one node can still slow those of its neighbours, through replication, if that node sees no light user itself. A cluster without logins has one user.
+
+## The finer rules, at `8fa4fda2`
+
+Give each service a user of its own. A busy node then holds back the users who have the most requests in flight, so a batch job's flood waits and the billing service's requests do not. That needs no setting.
+Users who all ask for more than the node can do get equal shares. A node with only one user holds nobody back, and neither does a cluster without logins. A user who sends a node under 50 requests a second, and usually has none in flight, does not count, so health checks cost a service nothing.
+Holding a user back can halve what a node serves, so a service that the node keeps up with is left alone. A user is held back only once it has many requests in flight, and they spend 10 ms at the node on average. A user that has been served promptly first gets up to 2 s to work off a stall.
+Once its requests wait a quarter of a second, or nearly fill their queue, the node works at its full rate for the next 30 s, and its other users are slower. Give so large a job a limit.
+Performance has the gain and its cost.
+
+A limit applies whether or not the node is busy, and in every protocol. Each get, write, transaction and page of a scan counts as one request, whatever its size, at the node that serves its key.
+A request waits for at most half a second, and is then refused as overloaded with nothing written. Clients try again until their time runs out.
+A node logs `holding requests back` with the user's name, once a minute while that lasts.

@@ -91,8 +91,34 @@ On a million invoices the ratio was 1.6, 0.8 and 1.4, which meets the target. **
 
 ## Rewinds by an expression
 
-[The figures](../docs/performance.md#sums-and-rewinds-by-an-expression) are for an expression that matches every bad transaction. Against a diff and a rewind by tag it took 1.3, 2.0 and 1.3 times as long, and 1.6, 2.2 and 1.8 times on eight crowded cores.
+[The figures](figures-and-targets.md#sums-and-rewinds-by-an-expression) are for an expression that matches every bad transaction. Against a diff and a rewind by tag it took 1.3, 2.0 and 1.3 times as long, and 1.6, 2.2 and 1.8 times on eight crowded cores.
 In a profile of its first two seconds, the plan's reads took 47% of the nodes' time, and the search 31%.
 
 **Small writes miss their target widely during it,** with a p99 of 73 to 127 ms. They go to the ranges that are rewound, though not to its keys. In the quietest run the rewind by tag gave 12 ms and this one 73, so something in handling the list of ids is the suspect. It has not been traced.
 They also miss it beside scans after a preview. Like any scan, those may spend [what their floor has saved](budget.md#reads-save-their-floor), which is the likely cause.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+So `value.total == 0` has no result for a total of `"0.00"`. It is false for `null`, and for a string that does not spell 0.
+The same holds inside lists and objects, and for a string that spells the time or the truth value that it is compared with.
+
+`has` and `.?` have no result for a string, which may be a document that was encoded twice. `null` and numbers have no fields. Give an optional field `orValue` before you compare it with a value.
+A key that is not UTF-8 has no characters, so `size`, `substring`, `matches` and the like have no result for it. `startsWith`, `endsWith`, `contains` and `split` go by bytes.
+To name other bytes, compare `bytes(key)` with a literal such as `b"t/\x81"`. The time zone `Local` is refused, since each node has its own.
+
+The command then exits with 2, because its answer may be short. `--sum`, `--min` and `--max` print nothing, and an export is left unfinished.
+
+| What | Limit |
+|---|---|
+| An expression | 16 KiB |
+| Its work for one row | 10,000 steps, and 16 for each byte of the row, up to 10 million. One loop over a value fits. A costlier expression fails the whole query. |
+| Arguments of `matches`, `replace`, `join`, `indexOf` and `lastIndexOf` | Literal strings only. Regular expressions may have about 20,000 parts in all, with repeats written out. Those may include 500 Unicode classes such as `\pL`, or about eight very wide ranges that ignore case. |
+| Keys of a map in an expression | Literal strings and integers only |
+| A number | 100 significant digits, within 400 places of the decimal point. A row with a larger one cannot be judged. Sums have no limit. |
+| Groups | 100,000, each named in up to 1 KiB. Over HTTP and in the console, together a sixteenth of the node's `--memory`, counting 132 bytes more for each. |
+| Transactions in a rewind's list | 10 million. While it is planned, each node with one of its ranges holds 12 bytes for each. The plan must also fit its node's memory. |
+| A saved preview | 512 KiB, which is about 5,000 spans. To be read, it may keep or discard 10 million transactions. |
+| One key's writes since `--from`, in a listing of transactions | No limit, unless its range has been rewound since then. Then 2 million that it lists, or more on a large node. |
+| Prefixes that are always left | 100, each of up to 256 bytes |

@@ -58,3 +58,17 @@ That was one run on a crowded machine. The one run on twelve nodes was cut off a
 | Solving spends from the budget, as reading does ("fix: solving spends from the budget, and gives way to requests") | Reverted. In one pair of runs side by side, a get's p99 in a preview was 5.9 ms against 5.4, and 10.7 against 10.0 across ranges. |
 | A balance's number in a staged record of its own, so that an add does not stage its links again | Not built. With 60,000 links on one key the round inside the fence took 12 ms, and with 360,000 it took 64, of which 45 were the links. Every reader of staged versions would have to join two records. |
 | A tenth of the other updates adding to one balance, and then nine tenths | At 270 a second they collapsed in the calm, with no fix running. They now send a fiftieth there. |
+
+## Three runs at a1527cd4
+
+The manual had one run: a preview of 2.2 s, a commit of 10.1 s, and a p99 of 3.5 to 4.7 times the calm's. Three runs of `Fix/field` were worse. The host withheld 72 to 134 s of CPU in each, against about 950 s used.
+
+| | Run 1 | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| The preview, s | 2.4 | 1.8 | 2.1 | 5 |
+| The commit, s | 10.8 | 20.0 | 13.4 | 15: missed in one |
+| A get's p99, calm and in the commit, ms | 2.2, 10.4 | 2.8, 10.4 | 2.9, 9.8 | Twice: missed |
+| An update's p99, calm and in the commit, ms | 41, 21 | 4.8, 30 | 5.2, 87 | Twice: missed |
+| Syncs of over 2 ms in the commit | 20% | 28% | 26% | |
+
+All twelve nodes share one disk. In the calm, at most 4% of syncs were that slow. Reverts across ranges have still not been timed at this size on twelve nodes.

@@ -60,7 +60,7 @@ A version condition on each document was the design. It was not enough.
 
 Requiring the balance's version would have been simpler, but a balance that takes a hundred adds a second would never pass.
 
-A tester found three more, all in what a second repair does:
+Further testing found three more, all in what a second repair does:
 
 - Two reverts of different fields each reversed the same add, since neither wrote the other's document. A fix that names fields now reverses no add.
 - A computed field was computed again over a rewind that had repaired the row since the preview.

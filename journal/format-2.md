@@ -56,3 +56,38 @@ From a prototype on the engine alone, with invoices of 566 bytes and random ids:
 
 MinLZ gives most of the saving for about 0.05 cores a node at 800 writes a second. On random values, which gain nothing, `BenchmarkPlainMix` with 400,000 keys gave 5.8-6.4 µs a write against 5.2-5.7, and 8-12 µs a read
 against 9-10 (three runs each, at once, on a busy machine). Each block names its codec, so Zstd for the last level needs no new format. It is not offered yet.
+
+## The layout of format 4, at `8fa4fda2`
+
+| File | What it holds |
+|---|---|
+| `identity`, `cluster` | Which node this is, and what it last heard of the cluster. Each is `ebb`, a zero byte, the format, a message and a CRC-32. |
+| `epoch` | The latest `Epoch` of timekeepers that the node has heard of. The node refuses all earlier ones. The file is overwritten in place, so that a full disk can take it. It has two copies of 4 KiB, each a 16-bit length and the same framing, and the first whole one counts. |
+| `vouched` | The time up to which dates are confirmed, as the start of a `Doubt`. It is framed like `identity`, and rewritten every 2 s. While the node cannot reach the timekeepers or a majority, it refuses dates from that time on. The `Doubt`'s end holds the edition of the file `cluster`, and this file is ignored if `cluster` is older. |
+| `audit` | `AuditEntries` that the meta range may lack, framed like `identity`. Since cluster version 4. |
+| `guessed`, `doubted` | A `Doubt` that release 0.3.0 had yet to put on record. The node records it, and removes the file. |
+| `reserved`, `notices` | `reserved` names the `ebb init` that has claimed an empty node, and `notices` the nodes that an `ebb nodes lost` may have given up. Both are framed like `identity`. |
+| `stopped` | A `CleanStop`, framed alike, written after a stopping node's last sync. It has the life, its last turn, the length of the log, the epoch and, for each replica, the holder, the term and the end of the log. A start uses it only if the folder still has all of that. |
+| `refused` | Framed alike: the node as it answered at another address. It marks the folder as a copy, which does not start until the file is removed. |
+| `store/raft` | The Raft log of all the ranges, and the highest life of each neighbour, framed as in `raftlog/format.go`. The name of the `.newest` file says which segment is the last. |
+| `store/mislaid` | Only during an upgrade: the mislaid span deletes that the node has found and has yet to mend, as a hash and a `Mend`. |
+| `store/backlog` | Entries kept for voters that are behind, in the format of `backlog/file.go`. Losing these files costs only snapshots. |
+| `store/data` | Pebble, at `FormatValueSeparation`, with checksums, bloom filters and 16 KiB blocks compressed by MinLZ, or in the last level by Zstd if the node has `--zstd`. Values of 512 KiB or more are in blob files. Beside Pebble's files, `synced-manifest` says how much of the manifest was synced. |
+
+| Key | Value |
+|---|---|
+| `00` `format` `00` | `2` |
+| `00` `scrubbed` `00` | The id of the last erasure whose values are in none of the node's files. Since cluster version 4. |
+| `00` `d` key `00` | A dead span that starts there, as in `mvcc/dead_set.go` |
+| `00` `i` range id, part, time, key `00` | A summary, a body or the facts of a chunk of the index of changes, as in `mvcc/index_chunk.go` |
+| `01` range id, name `00` | One of a range's records. The name starts with its kind: `r` descriptor, `a` applied index, `l` lock, `d` decision, `m` marker, `s` a marker's staged exceptions, `w` a staged fix, `x` span delete, `v` span deletes that a split has yet to move, `f` freeze, `e` erased spans, `p` pinned spans, `i` how far the index is whole, or `t` tombstone. From cluster version 4, a small lock or decision is inside the `a` record for its first second. |
+| `02` key `00` timestamp `09` | A version of a key of the meta range |
+| `03` key `00` timestamp `09` | A version of a user's key |
+| `04` anchor `00` id, timestamp `19` | The receipt of an idempotency key, as in `mvcc/receipts.go`. From cluster version 6, the anchor of a caller's own key is `ff ff`, `receipt/` and the first 8 bytes of the key's SHA-256. Since cluster version 4. From version 5, such a transaction also leaves one at each key that it writes, as a trace for recoveries. |
+| `05` key `00` job, plan `11` | A version that a fix has staged. Since cluster version 6. |
+| `06` segment, part, values, key `00` | A posting of a secondary index, as in `mvcc/postings.go`. Each segment has a record under `00` `p`. Since cluster version 6. |
+
+Range ids and timestamps are 8 bytes, big-endian, and a version's timestamp has its bits inverted. The last byte gives the length of the
+timestamp part, so keys need no escaping. Entries sort by key and then newest first. A version's key does not name its range, so a
+split moves no data. A group's lock lists each member's writes, and its decision each member's outcome, as in `api/commit.proto`.
+From cluster version 5, a lock's encoding is cut into records of 1 MiB. Each but the first adds its number to the lock's name, as two big-endian bytes.

@@ -84,3 +84,10 @@ A live node that is starved for 400 ms still loses its connections, and each new
 
 An answer that found no memory was dropped if it looked like a read's, and a wide page's did not: 200 of them held 200 MiB of an allowance of 16. The request now decides.
 Wide pages also gathered up to 4 MiB each before they had an answer at all. 400 callers took a node of 256 MiB to 309, and to about 200 once all of them shared one bound.
+
+## The finer rules, at `8fa4fda2`
+
+Ebb's protocol is frames over TCP or TLS. A handshake gives the caller's versions and role, so a client's connection cannot carry a peer's
+request. A client has one connection to each node that it uses, and two neighbours share one for replication. A message over 64 KiB
+travels in chunks between the others, within a window that follows the network. A request or an append over 2 MiB first waits for room at its receiver.
+A client's call does not time out while its bytes keep moving. A long write gets its date when its last chunk leaves, so that it does not expire on the way.

@@ -132,3 +132,20 @@ By then a repair had twice as many reads in flight, pages could be asked of othe
 | The p99 in the calm before it, ms | 12.7, 10.8, 5.6 | 3.5, 3.6, 3.5 |
 
 The ratio is still 0.68, so those changes cost nothing here. **The last two rows are worse, and were not traced.** The two builds' benchmarks differ in their set-up: the new one waits 2 s for the counters, and its nodes make their ballast again.
+
+## After the core's deletions, at dfaacd87
+
+Pages are no longer asked of other replicas, and a late reading inside the fence no longer costs the plan. These are three runs in turn with release 0.5.0.
+
+| | `dfaacd87`, with counters declared | 0.5.0 |
+|---|---|---|
+| Activity, preview and rewind, s | 0.81, 0.77, 0.84 | 1.11, 1.11, 1.13 |
+| The preview's CPU, s | 7.5, 7.5, 8.1 | 10.6, 10.6, 10.9 |
+| The rewind's stall inside the spans, ms | 30, 20, 33 | 22, 19, 21 |
+| The incident's p99, ms | 12.0, 8.5, 11.0 | 9.5, 7.6, 7.7 |
+| The p99 before it, ms | 3.4, 3.2, 13.1 | 3.5, 3.2, 8.9 |
+| An undo, s | 0.57, 0.49, 0.61 | 0.88, 0.89, 0.94 |
+| A node's peak memory, MiB | 494, 529, 556 | 462, 447, 429 |
+
+The ratio is 0.73, where it was 0.68 in both earlier sets. The rise was not traced, and may be the cost of the deletions. The stall and the incident's p99 are worse than 0.5.0's in every pair.
+The worse p99 before the repair did not come back as a difference: it was high in one run of each build. A fifth more memory did, and is still unexplained.

@@ -87,3 +87,8 @@ A beat has about six reads, and costs about 130 µs however many it has. So 40 �
 
 - **Spinning for the echo** in place of sleeping, for 60 or 150 µs, took a read from 65 to 70 µs on a crowded machine to 75 to 84, and 84 to 90.
 - **Pinging before the requests are decoded** would overlap the two, and might save one wake-up in three. I did not build it: it is worth about 4 µs, and requests would need the number of a turn that has not yet seen them.
+
+## The finer rules, at `8fa4fda2`
+
+From about 1,500 independent requests a second, a node reads its clients on a **beat** of 1.3 ms, and proposes writes at every third beat, as soon as that beat's echo or round is back. They then share wake-ups, echoes, rounds and syncs. etcd's clients are read at once, since most of their calls have a second node to reach.
+Callers that send each request only after the last was answered would be slowed by a beat. They are read at once too, unless there are enough of them to keep the node busy.

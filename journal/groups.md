@@ -94,3 +94,26 @@ The drill's transfers by adds were judged only by each other, and most balances 
 - A transaction with a span, one of over 128 keys, and an `Update` have their home at their anchor. They lost the client's choice by heat, so their busiest key should come first.
 - A refusal by a key outside the home now costs a lock and a decision, where a prepare used to answer it at once.
 - In locks and decisions the field that names the home is still called `anchor`, as format 1 has it.
+
+## The finer rules, at `8fa4fda2`
+
+In one range a transaction is one log entry, shared with whatever else arrived meanwhile. Across ranges, the leader of its first
+written key, the **anchor**, coordinates it. One range, the **home**, takes no lock. The others are prepared, and the home then logs its writes together with the decision. A prepared range locks the
+keys that the transaction may write, and shares those that it only reads. Conflicts go to the older transaction. A range with an
+overdue lock asks the home, which logs "aborted" unless it has decided. Requests that wait for such a lock hold up no other key.
+A transaction of 1 MiB or more keeps its locks while it is copied, for as long as its sender renews it. Reads of its keys wait, and so do previews. A freeze that chooses it, or a rewind, aborts it once a lock is 5 s old.
+
+A lock does not list the keys of a large span that it deletes. After the commit its leader deletes them in small steps, and calls inside the span wait for the last.
+
+Small transactions over the same ranges go as a **group**, whose home is the range of their hottest key. They share their locks and one decision. The home checks each one's conditions and stamps it, one after another.
+Any other transaction is alone in its group, and each range checks its own part. Once a group's locks are resolved, the home's next log entry removes its decision.
+Most locks and decisions last only milliseconds. So they are stored inside the range's record of its applied index, which is rewritten anyway, and cost Pebble no extra key. One that lasts a second gets a record of its own.
+
+A group does not wait for another home's lock, and leaves out the members that need it. If the key and their home are hot, the key is now **contended**: transactions that name it go to one node's **clearing queue**, whose group takes members whatever their ranges and locks each key once for them all.
+That group waits half a second for a range, or up to 2 s over slow links. A transaction that it cannot serve, or whose key is not hot, joins a group that waits for that key.
+
+When several `Update` calls compete for a key, each **claims** a **turn** at it. A write waits for a turn that is older than itself, holding no lock meanwhile, and goes ahead of a younger one. A caller that gives up
+withdraws its claim. When a turn runs out unused, the callers behind it must ask again. So however many callers have died, they waste only one turn.
+
+Calls that wait for a stuck lock, a turn or a range without a leader may fill only half of a range's queue, or of a node's room for transactions across ranges.
+A current read across ranges holds nobody off while one of its ranges has no leader. Such reads of the same keys share their holds, so a crowd of them cannot keep the writers out.

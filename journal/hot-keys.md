@@ -121,3 +121,15 @@ that. I thought three designs through and built none of them.
   distance to the client, and the one that I would build. It is a new kind of write, not a faster read-modify-write, so it would not move these figures.
 
 Merging one client's queued updates into a single transaction would scale too, but the key's history would lose the values in between.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+- Transfers through busy keys do not wait for each other, if each has at most 128 conditions and writes, 64 KiB and no span. Nor do updates that only add to the busy keys.
+  A larger transaction should write its busiest key first, which spares that key a lock.
+
+If your function is slow, the client asks for a turn of twice the time that its last run took, up to a minute.
+
+A client runs eight updates of a contended key at a time, and queues the rest. One that has waited for seven eighths of its time fails with `ErrOverloaded`.
+After that, new updates of that key fail at once, for as long as the queue is too long to serve them by their deadlines. Other keys are not affected.

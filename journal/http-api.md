@@ -84,3 +84,33 @@ arrive, and the same reads peak at 503 MB. Batches of 768 gets of one 4 MB value
 
 A search for transactions reads its whole interval before it yields the first. Among 200,000, each page of 1,000 took half a second. The cursor now
 carries a length of time, which follows the last page's, and these pages are long by default.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+Each answer names its cluster in the header `Ebb-Cluster`, as does `/healthz`. Send that id in the same header, and a node of another cluster refuses the request as `unavailable`. A cursor is refused by any other cluster, a restored one included.
+
+Each page of a rewind's transactions makes its plan again, so list millions of those with `ebb rewinds`.
+
+A page ends at its `limit`, which for rows is 1,000 by default, or at about 4 MiB. It may even be empty, so only `complete` shows the end. A failure is always an error.
+
+A node serves at least eight feeds at once, and more with a larger `--memory`. A caller that takes nothing for ten seconds loses its connection.
+
+Once a batch's answer has begun, the node sends a space instead, so a line may start with spaces.
+
+The 10 seconds include sending the body, so the largest transaction needs a link of over 20 Mbit/s.
+
+The console redirects each form to an address with a date, so a form that a proxy has held up for over 10 s changes nothing unless its browser still waits. If the browser has gone, and any listing of rewinds or freezes shows the form's change as not made, it is never made.
+
+Make the pieces 1 MiB or more, since the cluster keeps a draft in at most 256 parts.
+
+A member of a transaction or a plan that is `undefined` is refused, and so are such tags or users in a query. Leave out those that you do not need.
+In a group's name, a whole number that JavaScript would round is a `bigint`, and such a fraction is a string.
+
+In a query, an empty collection is refused, and so is `None` for tags or users. In a group's name, a fraction that `float` would round is a `Decimal`.
+
+Give a client several endpoints. It spreads its calls over them. A get or a transaction goes straight to its key's leader, if the client needs that node often and has reached it at the address that it advertises.
+It uses up to 32 nodes beside its endpoints in that way. Through a gateway, or with `direct` set to false, it uses none. It keeps to one cluster, and refuses endpoints in several unless `cluster` gives the id that `ebb settings` shows.
+If a node fails, or stops answering for about three seconds, the call goes to another.
+A call, or a page of a listing, has 30 seconds in all, and ends within a few more unless its answer is still arriving.

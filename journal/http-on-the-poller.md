@@ -84,10 +84,32 @@ Runs in which the generator ran out of descriptors are left out.
 
 The last was too noisy to judge, and was not kept. etcd's protocol is therefore as it was.
 
-The whole was later timed at `873bc2d3` on a machine that ran nothing else, and gained more there: 0.63 for billing, and 0.77 with TLS and logins. [The manual](../docs/http.md) has that table. Each change alone was not timed again.
+The whole was later timed at `873bc2d3` on a machine that ran nothing else, and gained more there: 0.63 for billing, and 0.77 with TLS and logins. That table is [below](#the-whole-change). Each change alone was not timed again.
 
 ## What is left
 
 In a profile, taking a request was 24% of a node's time. Transactions were 13 of that, though they are a fifth of the calls: decoding JSON 3, asking the kernel whether the caller has hung up 2, and their contexts about 3.
 A get walks a chain of five contexts for values that it lacks, parses its query into a map, and is copied once for its login. Each is a few cache misses.
 A batch, a get of several keys and a get as of a time still go through `net/http`. A long answer is copied twice on its way to the kernel.
+
+## The whole change
+
+Keep connections open. From a connection's second request on, a current get, or a transaction of up to 16 KiB without `reads`, takes a cheaper way, and so does a scan.
+To save a hop too, send `Ebb-Routes: 1`. A node that had to pass the call on then answers with `Ebb-Route: ADDRESS,START,END`, the leader and the bounds of its range in base64. That is only a hint.
+
+```sh
+go run -C bench . -systems ebb -scale 0.1 -step 3s 3x2/billing,http-billing,https-billing,typescript-billing/steady
+go run -C bench . -systems ebb -scale 0.1 -step 3s -rate 1000 3x2/http-100k-binary,http-100k-json/steady
+```
+
+Three nodes with two AMD EPYC cores each served the billing mix at 12,500 calls a second, or 3,000 large gets. Every HTTP write had an idempotency key.
+The two builds took turns, with three such clusters at a time on a machine of 32 cores. Each figure is the servers' CPU for a call in µs: the median of three runs, and their range.
+
+| Through | Release 0.5.0 | Now | Ratio | Target |
+|---|---|---|---|---|
+| The Go client | 144 (137-185) | 149 (123-150) | 1.03 | |
+| A request for each call, as the Python client sends them | 295 (281-297) | 185 (182-210) | 0.63 | 0.45: **missed** |
+| That, with TLS and logins | 308 (296-341) | 236 (225-236) | 0.77 | |
+| Single requests and batches, as the TypeScript client sends them | 249 (243-277) | 177 (135-202) | 0.71 | |
+| A get of 100 KB, as bytes | 1,050 (1,031-1,085) | 532 (471-532) | 0.51 | 0.35: **missed** |
+| The same as JSON | 1,195 (1,130-1,266) | 533 (510-550) | 0.45 | 0.35: **missed** |

@@ -69,3 +69,20 @@ The old build's two loads on 12 nodes took 60 to 76 s in the same way. So someth
 
 That comparison was made later, at `038e00c6`, in turn with release 0.3.0 on an idle machine, with 2.5 million sorted rows and 12 nodes. It gave 127, 160 and 135 MB/s against 72, 89 and 89, which is 1.5 times, for a third more CPU.
 All twelve nodes write to one disk there. Whether that is the limit was not measured, and nor was growth with the number of nodes.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+Past a million rows, that check takes 24 bytes a row in a temporary file. In a pipe, rows that are thousands of lines apart are compared only at its end, when they may have been written.
+
+Import checks files before it writes anything. If a row is bad, it names the file and the line, and nothing has been written. If a file changes after the check, the import stops, and writes none of the changed rows.
+
+- With logins, it names only the keys that the user could write as the import began. A later try with wider rights needs its own rewind.
+
+Give files rather than a pipe. The command then writes many parts of them at once, far apart among the keys. A JSON array, or a file that is not UTF-8, is written from start to end like a pipe.
+
+Before an import of 128 MiB or more, it splits the ranges that will take the rows, and waits briefly while the cluster spreads them over its nodes.
+
+`--resume` checks the files again, and leaves out the parts that an earlier try wrote. It needs the same rows in the same order, the same tag and cluster, and the record that the earlier try left in your cache folder, such as `~/.cache/ebb`.
+Without that record it writes everything. It reads every key that it would leave out, and refuses if one has been overwritten, deleted or rewound.

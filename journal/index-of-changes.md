@@ -49,3 +49,26 @@ The property test keeps an index on one of its two nodes, and checks both agains
 
 Damage of one key in a hundred gains little, since each key still costs a block in each level. A plan's window runs from T to now, so it gains only as far as the keys written since T are few. The latest
 writes were already cheap to find in a quiet store, so the tail gains nothing there.
+
+## The finer rules, at `8fa4fda2`
+
+Each replica lists the time, key, tag and user of its versions, and the **facts** of each write: its transaction, that transaction's count of writes, its kind, and any number that it put or added.
+It gathers them in memory, and stores a **chunk** each minute or each 32 KiB, up to the time below which no lock can commit.
+A chunk's summary counts its writes by tag and user. Activity, and the search for a tag's first write, read summaries and no data. A diff goes from one changed key to the next.
+From format 4 a summary also notes the keys that had only adds, so that a chain can leap over a busy key's good ones, and counts apart the writes that have premises.
+
+A repair's plan counts its transactions from the facts, and builds each damaged key's chain from them. The index cannot know what a put replaced, so for each key whose first write is a put, the plan still reads the version before it.
+That is cheap for keys that the damage created, and costs a block or more for each scattered key that it overwrote. On a slow disk, a diff or a plan reads 32 such keys at a time, and a page that is late ends early.
+
+The index also keeps in memory the markers and exceptions of the range's last 16 rewinds, for an hour, and up to 1 MiB once they have settled. So an undo, a second repair and settling use it too.
+Chains are read from the versions, with the same answers, in five cases:
+
+- Fewer than one in 32 of the changes of their time are chosen.
+- They reach back past a rewind that the index has forgotten, as it does at a restart.
+- They overlap the gap.
+- The range has had over two million changes in their time, or more on a node with much memory.
+- Their chunks were stored by release 0.3.0 or before, or hold a fix's version with several links, and so have no facts.
+
+The index may have one **gap**, a stretch of time that it does not cover. A query that overlaps the gap scans the versions instead. A crash leaves a gap of up to a minute.
+A rewind leaves one that includes its own moment, though plans can still use the writes that are listed in that one. A replica that is copied or restored makes its index as its versions arrive,
+up to its oldest lock or unsettled repair. Its gap is all of history if those chunks outgrow an eighth of the engine's memory during a copy, as it is after a purge or an upgrade from release 0.1.0. The new half of a split inherits up to 256 chunks of the last hour, and its gap is the time before those. The replica closes the gap in the background, once it has settled and collected.

@@ -51,3 +51,13 @@ We do not know that the two first elections had this cause.
 A promise is logged behind whatever is unsynced, so a leader's large write now also waits while 8 MiB is. With the slow disk, syncs of over a second fell from 16 to 2 in a run.
 
 One entry is still copied in one go: on the leader, three times on its way into the log and once as it applies. On oversubscribed cores such turns took 200 to 750 ms, and a promise lasts 600. Only cutting entries into pieces would end that.
+
+## The finer rules, at `8fa4fda2`
+
+Writes are slowed while level 0 is over 12 tables deep. They are refused, to be retried, while two full memtables wait for a flush or level 0 is 24 tables deep. A write of 1 MiB or more
+waits while any live replica is in that state, or while 8 MiB of its leader's log is unsynced. Pebble itself would block the node's loop only at six memtables or 80 MiB, whichever is more. A memtable is an eighth to a quarter of the engine's memory, and at most 64 MiB.
+
+While much awaits a flush, a node puts off its maintenance, large entries, and the entries of a range that has a lock of over 2 MiB.
+
+A follower takes an append of over 2 MiB only when it has room, and heartbeats and other ranges do not wait behind it.
+It drops smaller appends while a sixteenth of `--memory` of them is unsynced, and their leaders send them again.

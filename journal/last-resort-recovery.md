@@ -107,3 +107,70 @@ These are from reasoning, and none has been shown.
 - If a second loss takes the record of an unfinished recovery, its gaps are found again, but not its list of stranded transactions. Those that kept some writes are still listed as cut.
 - The search for cut transactions does not see a lost span delete that found no key. Nor can it tell a lost write from an erased one, so after an erasure it lists such a transaction as "cut or erased". Counting the hidden versions would have put their keys in the pages' bounds.
 - The usual checkers of the simulator and the black-box test allow no lost write, so recoveries run only in their own scenarios.
+
+## The finer rules, at `8fa4fda2`
+
+A survivor also keeps the writes that its leader had sent it and not yet confirmed, so it often loses nothing at all. Those are listed as unconfirmed. If it was the leader, it keeps only those that it knows to be committed, which after a crash may leave out the last 20 ms. One that has restarted vouches only up to its last write, however long the range was idle afterwards.
+Loading a backup needs free disk space for twice the ranges' size. Erased keys stay erased, whatever the source. Those in a range from a backup are deleted at once, with those of every earlier erasure.
+A replica that has missed a split stays as it is while no other node answers for the right half, so that a recovery can use it. The left half does without it meanwhile.
+
+| Afterwards | |
+|---|---|
+| A read as of a time in a gap | It is refused as too old, since its answer might have changed. Earlier and later times stay readable. |
+| A diff from such a time, a plain rewind to it, or a condition that keys are unchanged since then | It is refused too. Choose another time, or leave the gap's keys out. |
+| Histories, filtered rewinds and undos | They go by the writes that survived. |
+| A feed or a watch of those keys | It fails as too old when it comes to the gap. Scan the keys again, and follow from there. |
+| A call that was still being retried | It ends with "outcome unknown" if its first try may be in the gap. |
+| A transaction of 1 MiB or more that was under way, in any range | Its client sends it again unless it commits within 10 s of the command. |
+| A write that is sent again with its idempotency key | If its receipt survived and its writes may lie in a gap, its outcome is unknown. So it is if the receipt was lost and some of its writes survived. If nothing survived, or the receipt was lost and the copy writes none of the same keys, it applies anew. The receipts of callers' own keys are in the ranges under `\xff\xffreceipt/`. A gap that begins before an upgrade refuses more. |
+| Backups | The next is a full one. A cluster restored from it has the same gaps. Earlier backups stay until `--keep` ends, and may hold the lost writes. |
+
+The meta range is rebuilt from its best survivor, the backup, the nodes and the other ranges. For each kind of record, the newest copy wins.
+
+| Records | Who has a copy, besides the survivor |
+|---|---|
+| Settings, users, named pins and erasures | Every node, and the backup. An erasure that had been reported as hidden is never lost. |
+| Nodes and timekeepers | Every node |
+| Freezes | Their ranges, and the backup. One that only the ranges had has no owner, and is listed as unfinished. Release it, and add it again with all its keys. |
+| Rewinds | The backup, and each range that has committed one. That one then commits in all. Any other that was under way is cancelled and listed. It had not been acknowledged, unless all that it changed lies in gaps. The next id is higher by 1,000. |
+| The audit log and earlier recoveries | The backup |
+| Saved previews, named feeds, and backups' schedules and URLs | Nobody. Check `ebb feeds` and `ebb backup`. |
+
+A node whose join only the lost nodes had heard of is given up with them, and must be off too. If it starts again, it is told that it is lost. Its id is given to no other node.
+
+| What may be lost | Until you confirm | What to do |
+|---|---|---|
+| The removal of a user, a right or a token. That is possible if at most four nodes remain. | Only root's token works. The recovery says so. | Check `ebb users`, repeat any removal or change of token, and run `ebb ranges confirm users`. |
+| The receipt of a write that release 0.4.0 made, which nothing else recognises. That is possible if a gap begins before cluster version 5. An upgrade from 0.5.0 takes that to be the last change of the settings before version 6. | A transaction with an idempotency key is not run, and its outcome is unknown, if its first written key is in the gap and it also writes in another range. That ends once receipts from then would have expired. Below cluster version 6, such a transaction is unavailable for any recent gap. | Complete the cut transactions, see that none is sent again, and run `ebb ranges confirm resends`. |
+| A named feed | For as long as its greatest lag, a feed that does not exist can be added only with a time to start from. | Have its consumer scan the keys again, and run `ebb feeds add` with `--from` the time of that scan. |
+| The URL of some backups, or a longer `--keep` | No backup expires. A new erasure hides its keys in the cluster, but does not count as hidden, since a restore could still give them. | Check the schedules in `ebb backup`. Run `ebb ranges confirm backups` with every URL that has backups of this cluster, or with none if there is none. |
+
+A recovery without `--backup` can lose an erasure that was still `hiding`, and its keys then serve again. If a URL lists that erasure, the confirmation and all backups to it fail, and name the keys.
+Save what you need of any later writes to them, and repeat `ebb erase`. That exits with 7, and finishes once you have confirmed.
+A later recovery does not repeat that erasure. It cannot take those keys from that URL either, so it needs `--allow-empty` if they have no replica left.
+
+### Abandoned ranges
+
+Suppose that nodes 2 and 3 are gone for good, and that you are not ready to recover the ranges that they shared. Run `ebb nodes lost N --abandon-ranges` for each of them. Until you do, they hold the cluster version back.
+This works only for ranges of users' keys, and not for the meta range.
+
+Once every other node has been up for a few seconds, status lists the keys as `range_abandoned`. Freezes and committed rewinds then no longer wait for those ranges. Such a rewind ends with an unknown outcome.
+Keys elsewhere that their transactions had locked stay locked until the recovery.
+
+Each range's third replica is the last copy of its keys, so the decommission of its node waits for the recovery. So does that of any node that is down.
+`ebb nodes lost` needs `--abandon-ranges` again for a node that may have such a copy.
+
+### Speed, at release 0.5.0
+
+A recovery waits 10 s for the transactions that the lost ranges had prepared. It ends when each new range has been copied to a second node, which follows `ebb settings --copy-rate`.
+These runs had six nodes on eight cores of one busy machine, and 512 MiB of random values. The target for one range is a minute.
+
+| Lost | Runs |
+|---|---|
+| Two nodes of one range | 18.4, 19.0 and 18.3 s |
+| All three, with a backup in a folder | 20.5, 23.5 and 25.3 s |
+| Two nodes, with the data in 4,096 ranges, of which about 945 were dead | 19.4, 17.3 and 14.2 s |
+
+```sh
+go test -tags integration ./test/backup -run none -bench Recover -benchtime 1x -count 3 -timeout 20m
+```

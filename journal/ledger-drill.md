@@ -51,3 +51,34 @@ The engine's own benchmark had suggested about 2 s of serial work and 40 s of pr
 
 The journal lives in one process, so a ledger cannot yet be driven from many machines. Transfers by add need real balances, so they come only with `--ledger`. The generator in `traffic` imports no
 client, but the ledger's service needs adds, and does not compile against the first release's client.
+
+## The finer rules, at `8fa4fda2`
+
+With `--ledger` the data is a billing service's. An invoice is one transaction over four ranges: its JSON, its index entry, an add to its account's
+balance, and its tenant's counter. Half of the mix's plain writes pay an invoice. Transfers may not overdraw.
+
+The bad deploy issues `--corrupt` inflated invoices, and goes on until a freeze stops it. The share `--paid` (1%) is paid at once, and so
+is built on. With `--chained`, every invoice also builds on its tenant's last. The drill then repairs by tag, leaving the counters, under `--dependents keep` or `undo`. It undoes
+that, and repairs again with no preview. `--kill` strikes the coordinator of all three.
+
+Just below each rewind's timestamp and at it, the drill reads the whole ledger, and checks every account against its invoices, index entries and payments. At the end it
+replays its own journal with the repair's rule. That judges every read, each transfer that was made or refused, the freeze, and Ebb's list of the transactions kept and discarded.
+The JSON adds `transactions_undone`, `transactions_kept`, `transactions_discarded`, `transactions_cut`, `accounts_unbalanced`, `numbers_reissued`, `deploy_s` and `freeze_s`, and
+`repair_s` is the preview and the rewind. After the first repair the drill sums the invoices on the nodes as they were just before it (`sum_s`), and reads them all through one client (`read_invoices_s`). A ledger needs an empty prefix.
+
+With `--untagged` the bad invoices carry the same tag as good ones. The drill chooses their transactions by a predicate on the totals (`choose_s`), saves the preview, and reads the books as that would leave them (`preview_audit_s`).
+Those must balance, and equal what the journal gives. Then it applies the preview.
+
+The deploy bills tenants in scattered order, with 512 transactions in flight. To stage millions sooner, give `--deploy-run 256 --deploy-width 4096 --deploy-rate 0`.
+It then bills runs of neighbouring tenants, whose transactions share ranges and are committed together. They are still separate transactions, written through the client.
+
+### From many machines
+
+With `--record FILE`, a run saves its record at the end, and a later run starts from that file instead of loading.
+The damage, ranges and traffic may differ between them. A run that fails leaves no record, so the next one loads again.
+
+All workers draw from one Zipfian distribution, so there is one hottest key however many they are. Each sends the requests about its own keys, and one that owns hotter keys sends more.
+A transfer is between two accounts of one worker, and each worker issues invoices on its own ascending keys.
+
+With `--ledger`, each worker serves one block of the tenants, writes its share of the bad deploy there, and audits those books. Worker 0 freezes, finds and repairs the whole, and checks Ebb's counts against the sum of all the journals.
+To see a repair under a heavy load, run a ledger beside a drill with `--no-incident` and another `--prefix`.

@@ -77,3 +77,21 @@ The backups are read for the time between, through as many chains as it takes. A
 ## Checks
 
 The simulator's restorers pick moments that they once scanned, some of which only the backups still have. Each restore that the cluster lists is compared with that scan, and with a feed of what has changed since the damage.
+
+### The check of `--until`
+
+The simulator's check read only a feed, which does not say what a repair has switched. So it accepted either answer for 20 of 390 keys that a rewind had put back, in 60 storms. It did the same for any absent key of a tenant that had ever been deleted whole.
+It now lists the switches and the span deletes as a backup does, and replays each key forwards, where the restore walks backwards. Each rewind's list must also give the value that it left. Replaying on the model of rewinds would have been more independent, but that model has no erasures.
+
+In 1,320 runs it judged 34,333 keys, and left 17 open. In each of these the key has the value that the damage left, and the restore's own rule is approximate:
+
+- The way to the key's state led through a plain rewind to before `--until`, or through more than 15 versions, or a span delete has been taken back. The restore may then keep and list the key.
+- A repair directly follows a plain rewind, and happens to give the value from before that. The restore takes it for an undo, and may write the key. I first demanded that it keep it, and one run in 300 failed. No later write was in force, so the promise held.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+Both print the restore of the likeliest damage, with all the keys of its transactions, and warn of any time that nothing holds, or a backup that they had to leave out. In Go, start at `client.OpenBackupHistory`.
+
+- A missing or damaged file: It uses a later chain that holds T, or else names the file and writes nothing.

@@ -55,3 +55,15 @@ With values of 100 KB, a node that missed 300 MB of 1.4 GB was sent 301 MB. No a
 - A file is freed only when no range needs it, so one small range can keep several. The share of the disk still bounds them.
 - A leader that joined its range during the absence has no backlog, and sends a snapshot though another voter has one.
 - The last 128 to 256 MiB still go through Raft's own reads.
+
+## The finer rules, at `8fa4fda2`
+
+A range gets a snapshot instead if that is smaller, if a file of the backlog is damaged, or if its entries were dropped at one of these limits:
+
+| Limit | What is dropped |
+|---|---|
+| The voter has been silent for two hours. | Its ranges' entries |
+| The backlog takes a tenth of the disk, or more than is left free. Or its index, of about 100 bytes for each range and 128 MiB of log, takes 1/32 of `--memory`. | The ranges with the oldest entries |
+| Less than two reserves are free. | Everything |
+
+A leader deletes its part as the voter catches up, and a follower ten minutes after the voter has returned, or after five seconds at most if an erasure waits for that. While it waits, no new silence starts those five seconds again.

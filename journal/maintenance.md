@@ -18,3 +18,10 @@ One trap showed on paper. When a zone comes back, its first node ends the except
 **The price.** While a zone is down and nobody asks, its ranges stay at two replicas. Losing both of those then loses data that an automatic rebuild might have saved. A node that dies in another zone meanwhile stops its ranges.
 
 **Tests.** `TestPatchingAZone` runs the commands on six real processes, and `maintenance_test.go` in `cluster/node` has each rule in virtual time.
+
+## The finer rules, at `8fa4fda2`
+
+A zone counts as down when at least two of its nodes, and nine in ten, are silent. If fewer than three other zones are up, its replicas are not rebuilt until you run `ebb nodes rebuild --zone a`, and status says so.
+Rebuilding adds half as much again to the other two zones' disks, and all of that moves back when the zone returns. So ask for it only if the zone will be gone for long, and the disks have room.
+
+When the zone's first nodes return, `--repair-after` begins again for the rest.

@@ -88,3 +88,22 @@ snapshots at their own pace, with steps that may be applied late or dropped. Eve
 It passed on its first run, so we doubted it. Seven mistakes of a careless caller are now a test of their own. We also made twenty one-line mutations of the code, such as off-by-one
 bounds in the time filter, an unwidened scout, and deleting a tombstone first. Its default 40 seeds caught nineteen. The other, a snapshot that does not clear the old data, is the subject of
 `TestSnapshotReplacesAReplicaDurably`.
+
+## The finer rules, at `8fa4fda2`
+
+A write is **on** while it is in force, and **off** once a rewind has taken it back. A key's value is what its writes that are on give, when they are replayed in order.
+A rewind to T that commits at R switches some writes on or off, and gives each of their keys a version at R, tagged `rewind:ID`. Each range stores only a **marker**: its spans, R, T and the rule. A plain rewind puts every write back as it was at T.
+If a rewind lists over 100,000 keys, its marker has only a few wide spans. It then covers only the keys that are listed in its staged pieces, which are packed as `keys.List` describes.
+
+To read a key, a node takes the newest stored version and looks for a later marker. For a plain rewind's marker it reads the key as of T, so m such markers take at most 2m+1 seeks.
+For a filtered rewind or an undo it replays the key's **chain**: its writes since T, or since the lowest T of the earlier rewinds among them. The marker's **exceptions** name the transactions that
+are kept or discarded, each by 64 bits of a hash of its timestamp and request, and from cluster version 3 by 32 bits of the timestamp too.
+A busy key would take too long to replay. So if a key has over 256 writes since T and the rewind may switch any, the exceptions hold its new value. Any other key with so many writes is untouched, and no reader replays more than 256.
+
+Each replica **settles** its markers in the background, oldest first. While the disk has room and requests can spare the time, a node settles one replica for each core and each 128 MiB of memory, up to eight. It stores the versions at R, each with the writes that it switched, and drops the marker.
+No answer changes, so replicas do not coordinate.
+
+Suppose that a bad deploy deletes a key, and a good transaction then deletes its whole prefix. That writes no version of the key, yet a repair must not revive it. So a span delete is also recorded once in each range.
+The checksums of those pieces add up to the one in its transaction's versions, so a plan can tell whether it has seen them all. Where a rewind of many keys cuts such records into parts, the parts share one copy of the rewind's keys, as in `mvcc/span_parts.go`.
+
+A split moves these records in steps, at about 100,000 a second. Both halves serve meanwhile, but their repairs, previews, snapshots, collection and further splits wait.

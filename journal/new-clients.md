@@ -92,3 +92,19 @@ The scenario was run again with two builds in turn, three times each. The host w
 | Failed calls of a second crowd, under which a zone dies | 168,641; 0; 3,086 | 69,078; 367; 1,543 |
 
 So only the target for memory is met. The nodes spent 117 to 249 CPU-seconds on 200,000 calls, and that has not been profiled.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+- `Endpoints`: `127.0.0.1:7100`: Any of the nodes. The client learns the rest, and goes through one that it can reach to those that it cannot. It asks which cluster they belong to, and fails if it hears of two. It waits up to 2 s for a silent one that is not a node's own address, unless it has `Cluster`. Calls that time out sooner fail meanwhile. If the endpoints are proxies, it waits only half of a call's time, and at least 0.4 s.
+
+## The finer rules, at `8fa4fda2`
+
+- **Routes.** A client asks its endpoints only which cluster and nodes there are, and for its first few routes. It then picks a node at random for its lookups. When a call lacks a route, its lookup
+  also brings about 200 neighbouring routes, of about 40 bytes each. A client that has made 64 lookups in half a second asks for whole stretches of missing routes instead.
+  A node that is asked for many routes copies the whole directory, at most every 5 s. In a large cluster it gets the copy from one of a few relays.
+- **Connections.** A client connects to a node at its first call there. Behind a gateway it has one connection, and shares the gateway's.
+- **News.** Every answer names the node's neighbours that have been silent for a lease. A client then sends the calls for their ranges to the voters whose turn it was to stand, and tries such a node last.
+  It looks for a way round a broken link only if a follower still hears the leader, or no replica answers. Wrong news costs one round trip. A range's new place comes with the first refusal there.
+- **Handshakes.** Clients' TLS handshakes wait in order for half of a node's cores. Handshakes between nodes do not wait.

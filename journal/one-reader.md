@@ -33,3 +33,38 @@ Each request gets two seconds, because the past can be read while the present ca
 ## What it was tried on
 
 The files in `internal/ui/bulk/testdata/sql` are real output of psql and sqlite3 in 16 modes. `sqlite3 -line` and `-quote` are refused for lacking a header. Output of mysql was not tried.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+| `--input-format` | Written by | Notes |
+|---|---|---|
+| `jsonl` | `ebb export`, `--json`, `jq -c` | A value that is not a string is stored as its JSON text. `null` is refused. |
+| `json` | `sqlite3 -json`, `json_agg` | One array of objects or, for a list of keys, of strings. |
+| `csv` | Spreadsheets, `psql --csv`, `sqlite3 -csv` | Cells may be quoted. If the rows end in CRLF, one inside a key or a value needs the flag, which keeps it. |
+| `plain` | `sqlite3 -tabs`, `psql -A` | Quotes and backslashes are ordinary text. |
+| `copy` | PostgreSQL's `COPY`, `mysql -B` | Backslashes are escapes. `\N` is refused. It also reads a copy of `row_to_json`, whose backslashes are doubled. |
+| `aligned` | `psql`; `sqlite3 -box`, `-table`, `-markdown` or `-column` | Padding hides any spaces around a value, so an import needs the flag. |
+| `list` | `ebb scan`, `ebb diff`, an editor | Keys only: each line up to its first tab. |
+
+A table divided by commas or semicolons is CSV. One divided by tabs or `|` could be `csv`, `plain` or `copy`, so it needs the flag if a key or a value starts
+with a quote, or has a backslash that could be an escape.
+JSON needs it if a key or a value could have had its backslashes doubled by `COPY`, as `"C:\\new"` could. Ebb's exports never do.
+Most shells print NULL as an empty cell or as the word, and Ebb cannot tell that from text.
+
+A header may lie below up to 19 lines of titles. A line there could be a row, as after `sort`, if it has as many cells as the header, or those that are read and no space in its key. The file is then refused.
+Blank rows are skipped, unless the table may be `plain` and its first or last column is the value, where a blank line could be that value's line feed. psql's `(12 rows)` is checked against the rows read.
+
+Outside CSV, it also refuses a carriage return at the end of a value, unless the header's line ends in one too. For a table from Windows that has no header, pass `--input-format csv` or `copy`.
+
+Ebb refuses a row with fewer cells than the header, a second header, and a key that has a space at either end or an invisible character.
+If such a key is meant, give it in JSON, in `key_base64`, or in a list in double quotes.
+
+A file with no `key` column is taken for a list, unless a flag says that it is a table. Any line is a valid key, so the command then looks the keys up
+and says how many have neither a value nor any history. It refuses the file in two cases, unless you add `--no-verify`:
+
+- No key exists, and most lines have a comma, a semicolon or a bar. That is most likely a table, which needs `--key-column` or `--columns`.
+- No key exists, and the command is `freeze add`, which would otherwise seem to have stopped the writes.
+
+`split` and `init` look nothing up, since a range can start at any key. Ebb's own listings quote any key that could pass for a header or for JSON, so they always read back.

@@ -53,3 +53,9 @@ Each commit ran beside its parent, as two clusters at once on the same six cores
 | The thread (`e81601eb`), one run | 170 to 140 | 2.3 to 1.5 | 11.4 to 10.9 |
 
 The second row had two more runs, which gave no figure for the newer build. The machine was then so busy that the parent's p50 reached 259 ms, but I did not keep their errors.
+
+## The finer rules, at `8fa4fda2`
+
+A start drops a torn write at the log's end, and refuses a log that is damaged in what had been synced. To tell those cases apart, each segment begins with two slots. Before anything is acknowledged, one of them durably holds
+either how far the log is synced, or a copy of the last write if that is under 128 KiB. One sync covers the write and its copy, and a start mends the log from the copy. A larger write waits for two syncs in a row.
+A manifest that is damaged in what had been synced is refused too. So is data from before the log's beginning, if it is that of a range's only voter. Any other replica drops that log, and catches up from its peers.

@@ -2,7 +2,7 @@
 
 **Problem.** Billing was to cost 0.7 of release 0.5.0's CPU at the customer's rate on three nodes, and 0.6 on twelve, with no higher p50. Each core was to hold 1.6 times as much. A prototype that ran a turn to completion, with a direct write to the log, had saved 13%.
 
-**Result.** The targets are missed: [the manual](../docs/performance.md#the-request-path) has the figures. Two changes pay, by about 6% and 4% at the customer's rate. Three older mechanisms paid nothing that could be measured, and are gone.
+**Result.** The targets are missed: [the record](figures-and-targets.md#the-request-path) has the figures. Two changes pay, by about 6% and 4% at the customer's rate. Three older mechanisms paid nothing that could be measured, and are gone.
 
 ## Where the time goes
 

@@ -36,7 +36,14 @@ In that seed the leader sent the first half a snapshot, which rightly waited for
 My first guess was that a handover had forced the division to finish, and I had the follower decline it. The handover was of another range, so I took that out. Losing the messages that ask for a snapshot changed nothing either.
 
 A half now begins with its first message of any kind but `MISSING`, and the gap must be 1 s, not 100 ms. With `PutsOff` always false, it fails in each of the 30 seeds in which the old test passed without that fault.
-It still fails in 6 seeds of 40, in all of which the old one failed too, having seen no entry acknowledged. Those were not traced.
+It still fails in 6 seeds of 40, in all of which the old one failed too, having seen no entry acknowledged. Five of those were [a real bug](bugs/returning-node-is-sent-a-snapshot-for-one-entry.md).
+
+The sixth, the only one in 200 seeds, was the simulator's small log. Its leader sent a snapshot, since the missed entries were neither in the log nor in the backlog.
+Two guesses were wrong: the backlog had not been given up as larger than a snapshot, and the log had not grown during the flush. The log was shortened 40 ms after the cut, just as a segment ended.
+The backlog copies only segments that are on disk, and the simulator keeps just one segment of 8 KiB. A real node keeps 128 MiB, so all that it drops has long been synced.
+
+The scenario now waits for the silence to show, as those of long absences do. With that wait alone, 8 seeds of 40 passed in spite of the planted fault, where 4 had.
+So each half now also holds 100 KiB, which makes the entries cheaper than a snapshot. It passes in 100 seeds of 100, and with the fault in none of 40.
 
 A second reading repeated those counts, and found two weaknesses. In seeds 1, 3, 17 and 30, the four that the new measure mends, the test also passes with `PutsOff` always false. Of the two seeds that CI runs, only seed 0 therefore catches that fault.
 In the six that still fail (4, 7, 8, 11, 20 and 33), the halves begin 93 to 341 ms apart. In five of them [the system was at fault](bugs/returning-node-is-sent-a-snapshot-for-one-entry.md).

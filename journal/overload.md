@@ -133,6 +133,20 @@ The 76% has a second cause. Its peak came at a rate that the cluster just kept u
 The test also fails above 110%, since the peak must then have been underestimated. On eight cores the client, with 65,536 calls open, takes five of them and is often the limit. Its cost is mostly
 cache misses on cold stacks, and 10-17% is the collector. One run without the respite gave 103% there, so chance could take it past that bound too.
 
+## On cores of its own, in 0.6.0
+
+These are all the runs of `TestOverload`, with no other program on its cores. The machine's other twenty were crowded, and its host withheld up to a sixth of these over a run. Rates are in thousands a second.
+
+| Build | Cores | Peak | Served | Shares, % |
+|---|---|---|---|---|
+| Before [compaction got its floor](bugs/compaction-missed-its-floor.md) | 12 | 149 to 205 | 121 to 165 | 92, 84, **78**, 86, 85, 85, 85, 87, 80, 87 |
+| With that, while the host withheld nothing | 12 | 159 to 178 | 152 to 158 | 97, 85, 90, 89 |
+| `fcf27e9e`, beside another test | 8 | 107 to 158 | 94 to 146 | 93, 88, 82, 83 |
+| `fcf27e9e` | 12 | 126 to 149 | 109 to 113 | 87, **77**, 88, **74**, **79** |
+
+No run collapsed as the one of 42% had. With the floor the four quiet runs served more evenly, but they are too few to show a gain.
+The last two rows are a quarter slower. The host was withholding CPU in all of them but the first, which served 146,000, so it is the likely cause. But the builds were not run in turn, and the later one has other changes too. That is the next thing to measure.
+
 ## Not covered
 
 etcd's clients have no such limit of their own. The node that takes their calls holds them back in its router, and refuses them when its memory for requests is used up.

@@ -4,7 +4,7 @@
 
 ## Together
 
-The ledger of [Performance](../docs/performance.md#repairing-a-ledger) was repaired on twelve nodes of an idle machine, by the two builds in turn.
+The ledger of [the record](figures-and-targets.md#repairing-a-ledger) was repaired on twelve nodes of an idle machine, by the two builds in turn.
 
 | Seconds | Before | After |
 |---|---|---|

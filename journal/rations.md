@@ -8,7 +8,7 @@ The groups' timers added to it: each repeated its messages, or gave up its candi
 
 ## The design
 
-- **Rations.** Each part of a turn that goes from replica to replica stops after a time, and goes on in the next turn: hearing messages, noticing changed promises, ticking, advancing, and reports.
+- **Rations**, now called time slices. Each part of a turn that goes from replica to replica stops after a time, and goes on in the next turn: hearing messages, noticing changed promises, ticking, advancing, and reports.
   A packet's heartbeat is taken at once. To the protocol the rest is only a slow network. The meta range goes first.
 - **Lag.** A node measures how long work waits in those queues, and its heartbeats say so. A group's timers wait for a round trip through a quorum's queues as well, so nothing is repeated while it is on its way.
 - **Numbered changes.** A changed promise used to be told to every replica at once, which alone could outlast the next promise. Leases now follow from two counters. The closed timestamp waits until every replica has noticed.
@@ -51,3 +51,11 @@ A node that lags by 2 s starts and repeats its elections 4 s later or more. Unde
 Requests, the news of the closed set and a new life are still done in one turn. A node that gets less CPU than its heartbeats need holds no lease, as before.
 
 **During an upgrade.** Below version 3 a node [neither tells its lag nor compares it](bugs/lag-told-during-an-upgrade.md).
+
+## The finer rules, at `8fa4fda2`
+
+When a promise lapses the followers call an election, and a leader that has heard from no quorum for as long steps down. A follower
+that was itself stalled first gives the leader 300 ms to speak. Leases need round trips of under about 400 ms.
+
+Heartbeats never wait behind the work of thousands of replicas. A node's loop works in turns. Each kind of work gets a limited time in a turn, and what is left waits for the next.
+A heartbeat says how long that wait is, and the election timers allow for it. So a node that is short of CPU is slow, and keeps its leases, unless most of its neighbours are far quicker.

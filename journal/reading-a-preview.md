@@ -90,3 +90,22 @@ The simulator also applies them later, and compares the counts of changed sides 
 
 - A preview's warnings are still put together in the client library. HTTP and the console run that library on the node, so there is one copy, but it takes several round trips.
 - A rewind by an expression reports late matches and does not take them back. That needs a list that can grow inside the fence. Until then, freeze the writer first.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+Such a read is as of the preview's own time, and always gives the same answer. A value that the rewind would write has the tag `rewind:preview`.
+A diff lists what the rewind would change or, with `--from`, what would then differ from that time. The preview of an undo works the same way.
+
+`--apply` commits the plan, and a second person may run it. Writes go on after a preview, so the rewind still decides as of its commit. Its result and its record
+count the transactions that **changed sides**, and name the first hundred of the first two kinds:
+
+- those that now stay, such as an invoice that has been paid since;
+- those that are now taken back;
+- those that came after the preview, and are taken back. A rewind without a filter counts its later writes here, and one more for each transaction that deleted a span, even if that found no key.
+
+`--max-changed N` refuses the rewind if those add up to more than N. A later good write that changes no transaction's side does not count, though it
+changes the data. The rewind is also refused if another has changed its keys since the preview, or if the keys that are always left have changed.
+
+A preview has no id if it would be refused, has nothing to do, or cannot reach the meta range within 3 s.

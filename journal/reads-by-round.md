@@ -126,3 +126,11 @@ Alone that is about 0.90, and 0.78 of the release, where the target was 0.6. A l
 - I let any round that had been asked for spare the other voters their ping. Beside a slow follower, a range then counted on the ping that another range had sent it, and waited for a heartbeat. `TestReadsAtASlowNodeDoNotSlowWrites` showed it.
 - A new leader's round, asked for before the first epoch had opened, looked late, and turned its node from a sound relay.
 - I expected the test for gaps to hold at once. The model replayed a result from the forgotten life, whose round had the same id, and so walked the reverted leader across its gap.
+
+## The finer rules, at `8fa4fda2`
+
+A paused machine's clocks may stand still, so a lease alone does not show who leads now. Every packet carries an **echo** of the last one heard, and the state of the
+sender's promise. An answer that does not go through the log, such as that to a get, waits until a quorum has echoed a packet sent after the request arrived. One ping to a
+follower serves all the answers that wait. In a cluster of over three nodes they also wait for the other voters, or for a round of the timekeepers, since either can show a revert.
+
+On a busy node that round alone confirms a current get or list. A new leader's clock is past the old lease's bound, and it writes nothing until a round has covered that clock. So a leader whose clock is below its bound after a round has missed no write. It still needs an echo for a key with a write in flight, and once for each range after a gap of over 20 ms between rounds.

@@ -81,3 +81,17 @@ So the mark is the key's prefix, `ebb-auto:`, which needs no version.
 With an automatic key, or none, the two builds' ranges overlap, but for a lone put without a key: 1.0 to 1.2 ms against 1.25 to 1.34. An earlier set of three runs had 1.00 to 1.04 against 0.97 to 1.06, so I take that for noise.
 
 So a write within one range pays the whole price of a second, and one that crossed ranges anyway pays about a fifth. Sending straight to the receipt key would save the hop, but not the lock.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+- A key has up to 255 bytes, and counts for one user. It is ignored if that user may write nothing.
+
+- The sums and reads of a repeated answer come from history. If that has gone, the error is `too_old` with the outcome `applied`. If one of its keys has been erased, it is `erased` with that outcome. The outcome is `unknown` if a purge or a restore may have dropped the receipt with that key.
+
+The key's receipt commits with the transaction, and no rewind touches it. It is kept in a range that the key's hash chooses, so the transaction takes one more range than its own keys do.
+It takes 62 bytes on each replica. Each written key also gets a trace, of 44 bytes and that key's length.
+
+A key that starts with `ebb-auto:` avoids the further range. Use that only for a random key that serves the copies of one request, as the clients do. It counts only beside the same first
+written key, and is ignored if the transaction has no writes. It is cheapest as `ebb-auto:at:TIME:ID`, where TIME is the latest `Ebb-Time` when the key was made. A TIME that has not come is refused as `future`.

@@ -45,3 +45,8 @@ On a slow network direct rounds would win up to about 130 nodes. Choosing by the
 **Nodes work out their own relay** from the list of nodes, so nothing is recorded. A result is late after the usual time plus four times its spread, and at least 10 ms. Each further relay is added only after four times as long a wait. Otherwise the few milliseconds of a change of epoch would have a thousand nodes dial the timekeepers.
 
 **Two mistakes in going back to the first relay** were found by reading. A node that kept to whichever relay had answered last would be pulled back by the rounds still in flight at the stand-in. And a node that reset its choice at each new epoch would wait for the dead relay again. The second was blamed for a put of 44 ms in the simulator, but the messages showed that its range was moving.
+
+## The finer rules, at `8fa4fda2`
+
+**Relays.** In a cluster of more than 32 nodes, a node asks a relay in its zone, which makes one round for all that have asked it. There are about as many relays as the square root of the number of nodes, and none is a timekeeper. Relays and timekeepers lead fewer ranges, so that the others lead a tenth more; from about 230 nodes they lead none.
+When a result is late, which takes at least 10 ms, the node also asks the next two relays of its group, then the timekeepers themselves, and then a neighbour. It keeps to whichever answers first, until its own relay is back. Busy relays space their rounds so that a timekeeper gets about 12,500 offers a second, and fewer while rounds are slow.

@@ -1,6 +1,6 @@
 # Repair: the results, and what is known of each miss
 
-[Performance](../docs/performance.md#repairing-a-ledger) has the table. It measures [plans from the index](plans-from-the-index.md), [slices](slices-of-time.md), [summaries](summaries.md) and [fewer rounds](serial-rounds.md) together.
+[The record](figures-and-targets.md#repairing-a-ledger) has the table. It measures [plans from the index](plans-from-the-index.md), [slices](slices-of-time.md), [summaries](summaries.md) and [fewer rounds](serial-rounds.md) together.
 The first three were not measured one by one on a cluster. Release 0.1.0 cannot keep transactions whole, so it has no column.
 
 ## The preview's processor time

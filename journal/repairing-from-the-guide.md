@@ -25,4 +25,4 @@ No payment was lost, and the numbers had no gap. The guide's program was written
 Six tabs that confirmed one plan at once started six fixes, or three to six rewinds: each looked for an earlier job before any had been recorded. One form that was sent six times started one, by its token.
 
 The first try gave all previews of a plan one token, until another job had started. But a second tab could then not start the plan after the first had cancelled it, and tokens are kept by user.
-Now forms take turns on their node, and look again in their turn. That listing must not void tickets, or two forms would void each other's. Forms on different nodes still race. Ending that needs a start that is conditional on the last job's id.
+Next, forms took turns on their node, and looked again in their turn. That listing must not void tickets, or two forms would void each other's. Forms on different nodes still raced, so [a conditional start](bugs/two-consoles-started-one-plan-twice.md) replaced the turns.

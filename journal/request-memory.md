@@ -90,3 +90,12 @@ That rig never passed the cap, so the profiles are of peaks of up to 250 MiB, an
 A client that does not use Ebb's transport can send up to 60 MiB on a stream before it is counted. It must log in first.
 Connections are limited in number, to 8,192, and not by memory.
 What neighbours send is in [large-entries.md](large-entries.md).
+
+## The finer rules, at `8fa4fda2`
+
+`--memory` is 2 GiB by default, and is meant to cover the whole process. A node uses at most seven eighths of what its machine or container has.
+The smallest setting is 256 MiB. Such a node still takes 4 MiB values and 16 MiB transactions, one or two at a time. The limit is not a hard one: the largest transactions from many neighbours at once have taken such a node past it.
+
+A node of 256 MiB gives 58 MiB to its caches, and one of 1 GiB or more gives them nearly half. Build with `CGO_ENABLED=0`, since with cgo the storage cache is 40% smaller.
+
+A node also keeps a list of its data files in memory. For each TB of data, that takes about 30 MiB on a node of 2 GiB, and about 250 MiB on one of 256 MiB. With the longest keys it takes up to nine times as much.

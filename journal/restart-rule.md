@@ -125,3 +125,24 @@ applied the learner's addition, so it never asked the learner for the one entry 
 The black-box test found an expired time served 6.7 s outside the window. All five nodes had been sent SIGTERM together, and for their whole ten seconds each handed
 its leaderships to another that was stopping too. The meta range went through 260 terms. It answered throughout, but no leader lasted long enough to move the horizon.
 A heartbeat now says that its sender is about to stop, and nothing is handed to such a node.
+
+## The finer rules, at `8fa4fda2`
+
+| By | When |
+|---|---|
+| Birth | The split or addition that created the replica names this life. |
+| Recall | Every other voter has told it its term and the end of its log. The most up-to-date of those ends is its **floor**. Until its own log reaches that, it votes only for a candidate whose log does. |
+| Token | The node stopped cleanly and recorded one voter as **holder**. The holder answers that it has seen no life of the node since that stop, and the voters that answer make a quorum. |
+| Run record | Only the process crashed, and its **run record** shows that the disk is as it left it. A voter that the replica knew answers that it has seen no life in between, and those answering make a quorum. |
+| Trust | An operator attests that the disk is the latest, and that the neighbours out of reach have stopped. The replica recalls from the rest. |
+
+The voters meant are those of the newest membership that anyone has applied, and of all logged after it. Except after birth, a replica never votes in the term in which it is admitted.
+
+If a range's only voter restarts, its disk may be from before the cluster grew. So it listens for 0.9 s, and must then hear from every node that it knows of, every node that those know of, and every address in `--join`. The meta range's members keep calling the first node's address for that purpose. If it meets other voters, it is thrown away and rebuilt.
+Nothing else is inferred from silence or from an address, and an empty disk is a new node.
+
+The run record is a file in the machine's memory, so it is never copied or restored with the disk, and a reboot loses it. It has the life, the length of the synced log, the stored epoch, and the replicas that have caught up.
+The next life uses it once, and only if the folder has a log of that life, at least that long, and an epoch that is no older. A clean stop narrows it to its own tokens, and removes it once those are on disk.
+Pebble's files may be older, as long as a replica's log still has every entry that they lack. If it does not, or the log is dropped, that replica must be admitted by recall.
+
+Replicas that stay without a leader copy the best log among them, since it may be on one that is still joining and cannot stand.

@@ -76,3 +76,21 @@ Expressions already had exact decimals, so the danger was not binary rounding. I
 A fifth of such rows come out whole by luck. So with `--yes`, one row without a result stops the whole fix.
 
 The first version took 14.8 µs and 14 allocations for a row, mostly in dividing to 100 digits. A division that comes out within 64 bits now skips that: 4.2 µs and 5 allocations, which are CEL's.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+No add is taken back twice. So once a repair has cut a transaction whose adds a fix reverted, Ebb refuses any filtered repair that could take them back again, or bring the fix back. Undo the repair that cut, or the fix.
+
+| Reason in JSON | Meaning | What to do |
+|---|---|---|
+| `overwritten` | A later write changed the same field, or the whole value. For a draft, a key was written after it was read. | To overrule that write, use `--set`. |
+| `with_transaction`, `too_large` | Its transaction stays because of another key, or does not fit with those that share its keys. | If the keys are unrelated, add `--dependents cut`. |
+| `outside` | Its transaction also wrote outside the spans, or to an erased key. | Use `--all`, or `--dependents cut`. |
+| `earlier_fix` | A fix has written the key since, and may have made this change already. | Undo that fix, and name all the fields and tags in one. |
+| `only_adds` | Nothing would show that the add had been reverted. | Rewind it after the fix, without cutting, or use a draft. |
+| `no_fields`, `not_json` | The write created or deleted the document, or it is no JSON object. | Use `--set`, a rewind or a draft. |
+| `not_number`, `unjudged` | An amount would overflow, or an expression has no result. | The listing has the error. |
+| `partly_rewound`, `erased_key`, `left_key` | A rewind has cut the transaction, or a key is erased or always left. | |
+| `not_written` | What held the transaction was taken back just before the commit. | Run it again. |

@@ -39,3 +39,15 @@ in the last 600 ms closes that. I tried it, and a node that is cut off while it 
 
 **In the simulator** a process cannot be copied. The original is frozen and set aside, the machine restarts from a copy of its disk and works on, and the revert
 brings the original back. That is a real history, but it has no process with two futures under one boot id. Unit tests and QEMU cover those.
+
+## The finer rules, at `8fa4fda2`
+
+A machine that goes back to a snapshot with its memory has an old disk and has not restarted. Its node begins a new life, as after a crash, on any of these signs:
+
+- A neighbour has heard later packets from it than it remembers sending.
+- Its monotonic clock has lost over about 0.7 s against a neighbour's. A pause of the machine does that too.
+- It has lost over about 2.5 s against a timekeeper's. The node compares when a neighbour falls silent or cluster time leaps, in case its other neighbours have lost as much.
+- Across a clean restart, its wall clock and a holder's monotonic clock have come over 2 s apart. Either machine may have been reverted, so the tokens are given up. After a crash of the process, the monotonic clocks are compared in the same way.
+- The hypervisor has changed the machine's generation id. Linux shows that only in its log, so the node needs to be able to read `/dev/kmsg`, as under the shipped unit.
+
+A rewind's coordinator sends exceptions to the ranges in rounds, and counts each round in the job's record. So a coordinator that has been reverted cannot commit with exceptions that it has forgotten sending.

@@ -39,3 +39,35 @@ so a revocation needs no list of open connections.
 
 Root's token lives beside the certificates and not in the cluster, because someone must be able to run `ebb init`, and
 to ask for status while the meta range is down.
+
+## The finer rules, at `8fa4fda2`
+
+There can be 10,000 users of 1,000 grants each. Once all users take 16 MiB, none can grow past 1 KiB.
+
+A user sees the rewinds over keys where it has `history` or `rewind`, and others' pins where it has `history`. One that covers more is shown in part, and says so.
+
+A current read across ranges works by picking a timestamp and reading as of it. The node that picks it gives a user
+without `history` a signed permit for that one timestamp, and the client shows it from then on. So `read` is enough to
+finish a scan of any length, and opens no other moment of the past. A permit does not cover keys that the user is granted later, and ends with the right or the user's token.
+
+A new user inherits nothing from a removed user of the same name: no feed, pin, saved preview or idempotency key. An administrator of their keys can use or remove the feeds and pins.
+History and the audit log show only the name.
+
+A node goes by its users for 5 seconds after it has checked them, with the meta range or, failing that, with other nodes: a third of the cluster,
+rounded down, and at most four. After that, and after a start, it sends everyone but root to other nodes until it has checked again.
+So while up to that many nodes are out of reach, taking a right away waits about 6 seconds for them to stop. With more,
+the command names them and exits with 7. The change is then recorded, and in force on the other nodes.
+
+A node whose disk is too full to save a change to users counts as out of reach. One that has not heard from the meta range for 2.5 seconds answers a bad token, or a forbidden call, as unavailable.
+
+### Connections without a login
+
+A node takes 16 connections for each MiB of `--memory`, which is 32,768 by default, and never fewer than 8,192 or more than 65,536. It takes half of its descriptors if that is less. A sixteenth of them are kept for other nodes.
+Of etcd's clients it takes at most eight for each MiB of `--memory`. It closes further connections, and says so in its log.
+Those that have not logged in are limited to one for each MiB of `--memory`, and to a quarter of all. Past that, the oldest from the address that has the most
+gives way, though it has a second's grace against its own address. Such a connection is closed after one HTTP request, or after eight of etcd's logins.
+
+An etcd client logs in at a node by its first call there. Idle ones that have yet to make it have further room, four for each MiB, and are the first to go when the port is full.
+Past that room they displace each other and keep reconnecting, so give the nodes more memory, or each client fewer endpoints.
+
+A node that has left the cluster serves no data or pages over any protocol.

@@ -1,6 +1,6 @@
 # Runs of operations, storage and the console
 
-This is the whole record behind the measured parts of [Operations](../docs/operations.md#measured), [Storage](../docs/storage.md#measured-costs) and [the console](../docs/console.md#limits).
+These are the timings of operations, storage and the console, up to release 0.5.0.
 Of the operations, only the two rows about restarts were measured with [the echo](confirming-reads.md).
 
 ## Operations
@@ -82,3 +82,42 @@ Each page was fetched once with `curl`, after `ebb drill --endpoints 127.0.0.1:7
 | Preview of the rewind, or of its undo | 6.2 |
 
 Every page began to arrive within 0.2 s. The slow ones read every change, and show what they have while they count.
+
+## At release 0.5.0
+
+Each row is a test on real processes, and none gave a wrong answer. All of a test's nodes and clients shared eight cores with other work, so the times are upper bounds.
+Performance has the times of restarts, and the journal has [every run](long-tests.md).
+
+```sh
+go test -tags integration,long -timeout 60m -p 1 -v ./test/operations ./test/limits
+```
+
+| Run | Result |
+|---|---|
+| A node with 900 MB in 300 ranges misses 1.5 million puts of 300 bytes. | It was sent about 550 MB, and the cluster was healthy after 4 to 8 s. |
+| Three nodes with about 450 small ranges grow to twelve, and seven are then decommissioned. | Replicas were within 4% of even, and leaders within 8%, after 9 to 26 s. Shrinking took 5 to 15 s. No request failed. |
+| One zone of three is killed, and `ebb nodes rebuild` is run 5 s later. | The slowest request took 0.6 to 1 s, and about 100 small ranges were rebuilt within 2 s. |
+| 117 MiB is overwritten each minute for ten minutes, with 30 s of retention. | A node's mean disk use levelled off at 430 to 452 MiB. |
+| Three times the peak is offered for 30 s to nodes of one core and 512 MiB. | They served 77% of a peak of 90,000 operations a second, in at most 458 MiB. That **misses** the target of 80%. |
+| Twelve clients keep writing 4 MiB values and 16 MiB transactions. | Nodes of 256 MiB and 2 GiB peaked at 217 and 1,436 MiB. Small writes had a p99 of 1.3 to 2.6 s. |
+
+### One engine
+
+```sh
+CGO_ENABLED=0 GOMAXPROCS=2 go test ./internal/storage/query -run '^$' -bench 'Index|PlainMix|MillionVersions|Snapshots' -benchtime 1x -count 3
+```
+
+One engine with 600 MiB holds a million keys of 32 bytes, with random values of 256 bytes. Times in µs are processor time, with flushes and compactions.
+Each figure is the range over three runs on a fully loaded virtual machine of 32 AMD EPYC cores.
+The journal has [the other benchmarks](runs-of-operations.md#storage).
+
+| Benchmark | Measure | Result |
+|---|---|---|
+| Index | A write | 8.7-10.1 µs |
+| | Activity over two million writes in 200 ranges | 27-38 ms |
+| | A plan's reading of 1,000 changes buried under those | 26-38 ms |
+| PlainMix | A read that misses the cache of latest values | 13-16 µs |
+| | Disk for each retained version of 288 bytes, counting files that await deletion | 387-568 bytes |
+| | A scanned row: current; as of five million writes ago | 0.62-0.76 µs; 1.2-1.5 µs |
+| MillionVersions | Reading a key with a million versions ÷ a key with one | 1.34-1.39 |
+| Snapshots | Ranges of 150 KB; one of 290 MB | 267-295 a second; 189-198 MB/s |

@@ -23,3 +23,22 @@ read as of that write" would look brand new. It is taken from the last lookup's 
 highest timestamp, since it has already answered at that time. That keeps the snapshot and loses real-time order: a write there that ends just after the first read,
 and a later one in a range whose clock is behind, would be seen out of order. Every range is read twice, and the second round must really reach the first's
 timestamp, since a node does not let a client drag its clock far.
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+- Rows come in key order. The client asks for 16 pages at once, from one large range or from several, and holds up to 128 MiB ahead, plus the pages in flight.
+  With `Unordered`, it asks for four pages for each node, up to 128. With `Limit` or `Reverse`, each range is read a page at a time.
+- A scan of a time more than half a second ago shares its pages among the replicas, and gives fewer to a slow one.
+- `row.Key` and `row.Value` are not copied out of their page. They are safe to keep, but keep the whole page in memory.
+  A loop that keeps neither can range over `scan.Borrow()` instead, which reuses the pages: a row is then valid only until the next.
+- A scan pins its own history if it lasts over a second, or starts within 5 s of the window's edge, so a slow consumer does not lose it.
+  If the pin cannot be had, the scan carries on without. A dead client's pin expires in 30 s.
+
+## The finer rules, at `8fa4fda2`
+
+A page ends at about 1 MiB, or after 60,000 steps from one version to the next, but only between keys (a history ends between versions). So a plan or an
+activity query over a key with a million versions in its window takes one long page.
+
+A page of a plan reads all of its range's span deletes since T. It ends where those that start after its first key would take more than about a sixteenth of the node's memory. If those that cover that key take twice as much, it keeps the oldest, and further pages bring the rest. Backups and searches do likewise. The preview of a plain rewind only counts them, in pages by time.

@@ -41,11 +41,39 @@ The test of scrubbing found the erased value in Pebble's manifest, which lists e
 Pebble has no call that starts a new manifest. So its limit is now 4 MiB, and a scrub pads the manifest past that and makes edits until Pebble starts another. A node that has never had an index skips this.
 
 The low limit does not make a deep node rewrite its manifest at every flush. Pebble 2.1.7 also waits until the edits have named more tables than it has, or had at the last rewrite (`record.RotationHelper`).
-With 3,000 tables and a manifest of 5.0 MB, 200 flushes caused no rewrite. But a scrub must meet that same rule. Two scrubs of that idle engine took 769 and 911 rounds, which at one a second is 13 and 15 minutes. Other compactions count towards it.
+With 3,000 tables and a manifest of 5.0 MB, 200 flushes caused no rewrite. But a scrub must meet that same rule. 
+| How a scrub names enough tables | With 3,000 tables |
+|---|---|
+| Flush and compact one key of padding, once a second so as not to crowd level 0. Replaced. | 769 and 911 rounds, which is 13 and 15 minutes |
+| Cut each flush into many tables | Not built. Each table's sync would hold up the users' part of that flush. |
+| **Ingest 32 tiny tables at a time, each set in place of the last** | 55 to 57 ingestions in 1.9 to 2.8 s, with no flush. A write beside them waited 15 ms at most. Three scrubs, on a crowded machine. |
+
+## The billing service, converted
+
+The service that showed the problem is now [an example](../clients/python/examples/billing.py). Nothing in Ebb or its Python client had to change for it.
+
+| | Before | After |
+|---|---|---|
+| Transactions with retry, index entries and expiry | 57 lines, 55 statements | None. A function of one statement parses JSON, and three commands declare indexes. |
+| The service and its nightly job | 68 lines, 65 statements | 90 lines, 74 statements, with types, comments and lines of 120 columns |
+| From PostgreSQL | 11 lines of SQL, which also made the index entries | Five imports, four of them with `--key` |
+
+Lines are those that are not blank. Ebb has no expiry, so the nightly job finds old logins by an index. A payment's own row is what makes its request apply once.
+
+It ran once on three nodes, with 200,000 invoices from PostgreSQL 15 and six threads of traffic that met no error. An audit in DuckDB checked eleven rules of the books after each step, and compared four lookups with the export of the same moment.
+
+| Step | Damage | Repair | The audit then |
+|---|---|---|---|
+| Traffic, and the nightly job beside it | | | Clean |
+| A migration blanks a field | 200,000 invoices | `ebb fix --revert --field address` | Clean |
+| A tenant is deleted, which its declared counter survives | 5,952 keys | A rewind by tag, within the window | Clean |
+| A deploy computes the wrong tax | 652 invoices, 637 balances | The draft of the recovery guide, as it stands there | Clean |
+
+No lookup differed in any of the nine audits, of which one was under the preview of a rewind of the invoices alone.
 
 ## Figures
 
-[The manual](../docs/performance.md#secondary-indexes) has the table. The rest is here.
+[The record](figures-and-targets.md#secondary-indexes) has the table. The rest is here.
 
 | In the engine alone, three runs | µs of processor time, with compactions |
 |---|---|
@@ -53,13 +81,27 @@ With 3,000 tables and a manifest of 5.0 MB, 200 flushes caused no rewrite. But a
 | Building, for each version | 3.2–3.6 |
 | A get of a random key; a lookup of 20 such rows | 10.0–10.7; 190–222 |
 
-So a lookup costs what gets of its rows do. Only an index that holds the rows could beat that.
+The target for 20 rows is three times a get. Among a million it was 2.5, 2.7 and **3.3**, and among ten million 2.1, 2.0 and 2.5. In milliseconds the second is a fifth slower, on twelve nodes whose gets are half as slow again.
+A lookup costs what gets of its rows do. Only an index that holds the rows could beat that.
 
-A posting costs about 2 µs to parse the row, 2 µs in the memtable, and the rest in flushes and compactions. That should be small beside a lone put, and nearly doubles a put in a batch, whose limit is the engine's own cost.
-What stands in the way is one random insertion for each write. Posting late, in sorted runs, with the index of changes covering the tail, should approach the build's 3 µs. I did not build it.
+| A put's CPU with one index, in three runs | ÷ release 0.5.0's (target 1.25) | ÷ this build's with none | With none ÷ 0.5.0's (target 1) |
+|---|---|---|---|
+| Alone | 0.84, 0.87, 1.10 | 1.01, 1.05, 1.09 | 0.84, 0.83, 1.01 |
+| In a batch of 100 | 1.05, 1.20, **1.32** | 1.30, 1.23, 1.36 | 0.81, 0.98, 0.97 |
 
-My first measure of lone puts ran those without the index just after dropping it, and they came out dearer: 395 to 490 µs against 292 to 396. I take that for the compactions which reclaimed the index, and the benchmark now measures them first.
-That form has run only on a crowded machine, where the ratio was 0.8 to 1.1 for lone puts and 0.8 to 1.0 in batches. So noise hid the effect, and lone puts have no figure yet.
+The first of those runs of 0.5.0 was slow, so take batches to be at the target's edge. Nothing in the code changed between these figures and my earlier 1.5 to 2.0.
+That measure took five seconds, which is about one flush, and ran both halves in one cluster. On another host, with 1.2 million rows, it gave 1.24 to 1.32, and I have not traced the difference.
+Each half now has a new cluster and twelve seconds.
+
+In a node's profile a posting takes 2.6 µs in the memtable, 1.6 µs to parse the row, and 0.9 µs in flushes. What stands in the way is that one random insertion for each write.
+
+| Option | Verdict |
+|---|---|
+| Sort a batch's postings | Not built. Pebble's skip list searches from the top again unless a key follows the last directly. |
+| Stop parsing at the indexed field | Wrong. A row that is not JSON further on needs the posting of an error. |
+| Post late, in sorted runs, with the index of changes covering the tail | Not built. It could save about a third of a posting's cost, and every lookup would have a second way to miss a row. |
+
+My first measure of lone puts ran those without the index just after dropping it, and they came out dearer: 395 to 490 µs against 292 to 396. I take that for the compactions which reclaimed the index.
 
 | Traffic that it handles badly | Result |
 |---|---|
@@ -73,5 +115,5 @@ Only the replica that is asked tidies. So a new leader may begin with the slow f
 ## Wrong guesses
 
 - I started the building task on every node. One more task changed every seed's schedule, and tipped a test of a distant node. A node now starts it with its first index.
-- A build's batches had 4,096 postings. Pebble makes batches visible in order, so each could hold up the node's own for several milliseconds. They now have 256. The figures are from before that change, and its gain has not been measured.
+- A build's batches had 4,096 postings. Pebble makes batches visible in order, so each could hold up the node's own for several milliseconds. They now have 256. A get's p99 had been 2.1 to 2.4 times the calm's. On another host it is now 1.6 to 1.9, and an update's 1.1 to 1.4, where the target is 2. The two sizes were not timed in turn.
 - Tidying first passed over any key with a staged version. In the simulator such postings stayed stale for as long as the test waited, so it now reads what was staged.

@@ -20,3 +20,12 @@ A step has a timeout of 2 s, and counts as stalled after 8. So does a leader tha
 **Result.** In `TestMetaLeaderWhoseDutiesHangIsReplaced` the leader hangs at its first line, and a node then joins through its successor. No test makes a real process hang, since the one known way is fixed.
 
 **Left open.** A cluster of one has nobody to hand over to. A new leader that fails every first read of its records, without hanging, is not replaced.
+
+## What works while the meta range is down
+
+Reads and writes carry on, even for new clients. The exception is the spans of a rewind that was about to commit.
+With logins, a node serves users other than root only while it reaches enough other nodes.
+
+`ebb status`, `ebb ranges` and `ebb nodes trust` still work. So does `ebb nodes lost`, if the meta range lacks only one node.
+
+Rewinds, erasures and changes to pins, settings and users wait, and the audit log cannot be read. No node joins, no replica moves, no history is collected, and after 10 s no freeze expires. Pins keep their history too, but a read under one that is past its listed expiry must wait. Splits stop once a node has used its 16 spare range ids.

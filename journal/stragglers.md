@@ -32,12 +32,12 @@ Any replica gives the same page as of a timestamp that it has closed. So the tai
 | Give the late request up, and ask another replica | Not built. Followers close a fresh timestamp only with the next heartbeat, and a page may be late because it is large. Either way the work would begin again. |
 | Ask two replicas from the start | Not built. It doubles the work of a small cluster, whose repair is bound by CPU. |
 | Ask again after a fixed time | Not built. Rounds took from 26 to 400 ms at the median, and a late repair's pages take seconds. |
-| **Ask again once 90% have come, for those that have taken twice their mean** | Chosen (`kv/route/hedge.go`). The first answer stands. A reading of under ten parts is left alone. |
+| **Ask again once 90% have come, for those that have taken twice their mean** | Chosen, and [later deleted](smaller-core.md). The first answer stands. A reading of under ten parts is left alone. |
 
 I first allowed only a tenth of a reading's pages to be asked for twice. In 1 seed of 8 in the simulator, pages that were only a little late used that up, and the repair waited 2 s for the slow node. Now the factor doubles with each tenth instead.
 
-In `TestRepairDoesNotWaitForOneNodesPages`, one node of 20 is 2 s late with its pages. The repair takes 0.27 s, and without the change had not ended after 3 s.
-Each of its two readings takes 86 ms where the median node takes 6. The rest is the wait for the followers to close the timestamp.
+In a test in the simulator, one node of 20 was 2 s late with its pages. The repair took 0.27 s, and without the change had not ended after 3 s.
+Each of its two readings took 86 ms where the median node took 6. The rest was the wait for the followers to close the timestamp.
 
 ### Measured on 300 nodes
 
@@ -49,7 +49,7 @@ In [the lighter run](where-the-time-goes.md#a-lighter-run-after-the-first-fixes)
 | On, 11 turns | 239 (174–602) | 1,763 (1,496–2,454) | 366 (228–500) |
 
 **The preview's gain is within the noise, and the find's barely beyond it.** I had expected 1.9 s of the first run's 6.9. Two things probably took that away. Machines that are starved for long now lead nothing,
-and on two cores the asker's own queue makes every page slow, so that few count as late. It stays for the case of the simulator's test, in which a node is seconds late. Its worth on four cores is not shown, and nor is that of the rule about steal time by itself.
+and on two cores the asker's own queue makes every page slow, so that few count as late. It stayed at first for the case of the simulator's test, in which a node is seconds late. Its worth on four cores is not shown, and nor is that of the rule about steal time by itself.
 
 On one quiet machine it costs nothing that shows. `BenchmarkLedger` with 12 nodes and 1.5 million bad transactions took 15.0 s (14.9–15.6) from start to end with it, and 17.0 (16.5–23.6) without, in four runs each. The phases' own times were lost.
 

@@ -1,6 +1,6 @@
 # Which tests had been weakened, and what became of each
 
-**Problem.** A sample of 20 of the 644 commits from `32b9b05b` to `92e4fd0d` found tests that had been changed so that they passed. A reviewer who wrote none of them went through that sample, and then through the changed and deleted lines of the older tests and checkers.
+**Problem.** A sample of 20 of the 644 commits from `32b9b05b` to `92e4fd0d` found tests that had been changed so that they passed. An independent reading went through that sample, and then through the changed and deleted lines of the older tests and checkers.
 
 **Method.** Where it was cheap, the old form was run against today's code. Reading alone would have passed over the one new bug: the reason given for a wait sounded right, and three seeds of twelve showed [another](bugs/dead-relay-hid-a-sound-node.md).
 
@@ -62,7 +62,7 @@ The old tests demanded an answer that Ebb cannot know to be right. Their replace
 
 ## Where the newer tests are weak
 
-Reviewers who wrote none of them read the changes that the fixes made to tests. They found these gaps.
+An independent reading of the changes that the fixes made to tests found these gaps.
 
 - The check that a restore's left-out times are refused takes the end of those times from the product. One that ended too early would pass the simulator.
 - The planted fault "closing time without an echo" removes two guards, so the loss of only the first would go unseen.

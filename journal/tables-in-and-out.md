@@ -33,17 +33,42 @@ An export of no rows has nothing to carry a seal, and must differ from one that 
 
 The library is `parquet-go`. It adds 7.5 MB to the program's 88. Row groups of 8 MiB are filled on several cores and committed in order.
 
-Import turns Parquet into JSON Lines in a temporary file, and then runs as for any file. Reading row groups as the import's parts would save that pass. But a group can hold a gigabyte, and DuckDB writes no page index by which to seek within one.
+Import turns Parquet into lines in a temporary file, and then runs as for any file. Reading row groups as the import's parts would save that pass. But a group can hold a gigabyte, and DuckDB writes no page index by which to seek within one.
 It would also have been a second way to check, split and resume.
+
+## A damaged footer
+
+Pages have checksums, and the footer has none. In an export of two rows, 125 flips of one bit changed what was imported, with no error.
+
+| Option | Verdict |
+|---|---|
+| A checksum of the footer, in bytes just before it | The library writes the footer, so we would have to hold back and patch its output. |
+| A checksum of the library's text for the schema | A later version could word that differently, and refuse good files. |
+| **List the columns again in the footer's metadata** | Chosen. A test flips every bit of a file, and each either fails the import or changes no row. |
+
+A program that renames a column may keep the metadata, so the list counts only if the file also names Ebb as its writer. Other programs' files have no such check.
 
 ## Figures
 
-A million invoices of eight columns, on three local nodes. These are single runs on a crowded machine, so the CPU of the command says more than its time.
+The aim is to be as quick as JSON Lines was in release 0.5.0. [The manual](../docs/performance.md#secondary-indexes) has three runs on an idle machine.
+An import with `--key` meets it, at 0.88 to 1.05 of that time. **Parquet misses it by about a tenth**: 1.01 to 1.11 on the way in, and 1.06 to 1.16 on the way out.
+With a thousand rows every import takes 50 to 76 ms, and every export 39 to 52, most of which is the program's start.
 
-| | Seconds | The command's CPU seconds |
-|---|---|---|
-| Export as JSON Lines; CSV; Parquet | 0.5; 0.6; 0.8 | 0.9; 2.7; 3.8 |
-| Import of that JSON Lines export; of the table as CSV with `--key`; of Parquet | 2.6; 4.2 and 5.0; 4.3 | 7.4; 9.8; 9.4 |
+My first figures, of 1.5 to 1.9 times as long, were single runs on a crowded machine, and their CSV was not sorted as the export was. A profile then showed `--key` to be level with JSON Lines already. Parquet was not.
 
-The aim was to be as quick as JSON Lines, and **these runs miss it**. JSON Lines copies each value, where the others parse or build it. The CSV also had its 50 tenants interleaved, where the export is sorted.
-All three imports gave the same checksum of rows, and DuckDB's count and sum were right for each export.
+| A million rows of eight columns. Single runs, so only the command's user CPU is given, in seconds | Before | After | The change |
+|---|---|---|---|
+| Decoding Parquet, on the one core that reads it | 1.04 | 0.16 | It hands out slices of pages. It had assembled rows, and copied them out of the library's buffers. |
+| All of an import of Parquet | 7.1 | 2.7 | Also, the temporary file has a key, a tab and an object on each line, which is not parsed as JSON twice more. |
+| An import with `--key` | 6.0 | 4.8 | A number is checked without a JSON decoder. |
+| An import of JSON Lines | 6.2 | 5.7 | Plain UTF-8 passes by the transformer, and sorted keys skip the last search for repeats. The other imports gain that too. |
+| An export as Parquet | 2.7 | 2.3 | Numbers of up to 18 digits pass by the decimal library, and cells go straight to their columns. |
+
+What stands in the way:
+
+- An import decodes the whole file before it checks it, and checks it before it writes. The decoding's 0.16 s is about the gap. Checking pages as they are decoded would be a second way to check.
+- An export keeps up with the scan. But it spends 40 ms choosing types, and its last row group takes up to 70 ms on one core. Neither grows with the table. Smaller groups would be worse to read.
+  It takes nearly three times the CPU of JSON Lines, so with few cores the gap is wider.
+
+Of 119 respellings of a small CSV and of JSON objects, none crashed an import or stored a wrong amount. Those that were stored differently are left as they are, for the reasons under "A column's type", or keep the file's own order and spelling.
+Three files of DuckDB, with nulls, dictionaries and row groups of 5,000 to 200,000 rows, gave the same rows before and after these changes.

@@ -113,3 +113,102 @@ The test of a repair's reading had counted reads, which a scan now hardly makes,
 A node read only as many ranges at once as it has cores, though each mostly waited. While reads are slow and no request is late, it now reads twice as many, up to eight.
 On 16 ranges with 0.5 ms a read, in two runs each, a preview by tag took 0.23 and 0.24 s against 0.32 and 0.38. With ten times the damage it took 0.82 and 0.85 s against 1.07.
 That gains nothing on a disk that counts operations, as the run above shows. A chain walk's chunks still load one at a time.
+
+## The third run: its questions
+
+They too were written before any machine was borrowed. [The undo has changed since](the-large-undo.md), and one machine cannot hold a plan of this size, or give it a slow network and 1,400 ranges to wait for.
+The cluster is the second run's, since the failures came of its size, and a smaller one that passed would not show that they are gone.
+
+1. Does the undo of 209 GB commit under traffic, in how many attempts, and how long does traffic wait?
+2. Is every key right as of before the overwrite, of the rewind and of the undo?
+3. Does an undo by the default rule, which keeps transactions whole, commit at this size too?
+4. Do nodes stay within `--memory`, the coordinator included? The second run's build had cgo, unlike a release.
+
+## The third run
+
+It took 308 core-hours, in three parts on the same machines. Several hosts withheld half of a server's CPU at times. Each figure is from one run.
+
+| | 198 million invoices | 99 million, from scratch, with the last changes |
+|---|---|---|
+| Activity, preview and rewind by tag | 1.0, 12.1 and 3.9 s | 1.3, 11.2 and 4.3 s |
+| The rewind, with a leader killed inside the fence | 1.25 s, 1,153 ranges | 1.23 s, 496 ranges |
+| Settling, with another node killed | 784 s | The drill went on after 220 s |
+| Reading as of before, the rewind and the undo | 297 s, 240 s, none | 106, 88 and 120 s |
+| The undo, which cuts | **Refused after 236 s and four fences** | **77 s, in its second attempt** |
+| Wrong answers | 0 of 733 million | 0 of 463 million |
+| Failed calls: in the overwrite; while settling; in the undo | 26,511; 27,455; 0 | 3,770; 0; 0 |
+| A get's p99: calm; in the undo | 145; 930 ms | 67; 541 ms |
+| The most memory of a node built without cgo | 3,954 MiB | 3,495 MiB |
+
+**At 209 GB the undo kept its plan and its coordinator, and still failed.** It reached its first fence after 150 s. By the coordinator's profile of allocations, only about seven of 110 slices were mapped.
+Censuses had taken some 400 MB of the room, and the traffic's 4 million single writes counted as transactions to map. So each round looked up again, and kept what it found, until the plan passed its 1.3 GiB.
+The attempts also fenced straight after ten seconds of staging, with all that had been written meanwhile unread. My fix for that had missed a staging that runs beside a round.
+**The rehearsals on one machine had twice the memory for each write, and half a minute of later writes.** I had checked the arithmetic of the maps, but without those two terms.
+
+**The second part tried a new build on the same data,** which meant restarting every node. My own pin lacked the end of the rewind's span, so its undo was rightly refused as too old. I rewound once more, in 0.6 s, and undid that while it settled.
+With no index of the rewinds anywhere, [it made no headway](the-large-undo.md#the-coordinators-memory), and the slowest requests took 22 s. There was time left only for half of the data.
+
+| Phase of the undo of 105 GB, in seconds | That cuts | Of that undo, by the default rule |
+|---|---|---|
+| The first reading | 34 | 24 |
+| Summing and mapping the slices | 21 | 14 |
+| Later rounds, and the failed attempt | 21 | 6 |
+| The fence that committed | 0.70 | 0.37 |
+| The look-up inside it | 0.28 | None |
+| In all | 77 | 45 |
+
+The first attempt of the one that cuts failed because the meta range was late, and cost 5 s. The default undo ran beside 8,600 puts a second and no reads, and committed at once. No put failed, and the slowest took 463 ms.
+The drill cannot judge that rule, so a separate program checked a sample of 3.6 million rows, most of them around the last puts before the commit. No transaction was torn, and no later write was lost.
+
+**The undo that cuts still looked up in every round,** for 0.3 to 1.6 s, so some slice was not mapped. The likely one holds the traffic's writes from just before the rewind. Its exceptions' entries are sent anyway, and yet count against its room.
+I did not confirm that. Nor did I explain why 66 s passed between the announcement of the second rewind and its start.
+
+So the questions' answers are yes at 105 GB, and at 209 GB only the memory and the keys as of before and of the rewind. **The hard case at its full size has not passed.**
+
+## The fourth run: its questions
+
+They were written before any machine was borrowed. The undo now [keeps what grows with the rewind on many nodes](the-undos-caches.md). One machine cannot show whether that is enough, since every failure so far came of the whole cluster's size.
+So the cluster is the smallest that has the goal's 300 GB at a customer's share for each node: 72 servers, and 15 load machines.
+
+1. Does the hard case pass whole at 300 GB, with `--memory 4GiB`? How long does the undo take, in how many attempts, and how long does traffic wait?
+2. How large is the coordinator's plan, and do the nodes stay within their memory?
+3. If time is left: does an undo of that size commit after every node has restarted?
+
+## The fourth run
+
+It took 297 core-hours. One machine stopped answering during the load, and was declared lost and replaced. Several hosts withheld half of a server's CPU at times. The caps came after the overwrite, as before. Each figure is from one run.
+
+| 285 million invoices, 301 GB; 72,000 operations a second | Took | Failed calls | A put's p99, where the calm's was 142 ms |
+|---|---|---|---|
+| The overwrite | 455 s | 23,803 | 1.7 s |
+| Activity, preview and rewind by tag, of 720,000 | 1.3, 11.1 and 4.8 s | 0 | 1.1 s |
+| The rewind of 1,746 ranges, with a leader killed inside the fence | 2.5 s | 0 | 1.0 s |
+| Settling, with another node killed: half, 90% and the last | 425, 515 and 685 s | 100,460 | 6.7 s |
+| The undo, which cuts | 154 s | 0 | 203 ms |
+| Reading as of before, the rewind and the undo | 282, 212 and 295 s | 11,348 after the undo | |
+
+**None of 1.37 billion answers was wrong,** and those include every invoice as of before, the rewind and the undo, and all 317 million keys at the end. So the hard case has passed.
+
+| Phase, in seconds | The undo | Its undo, after every node had restarted |
+|---|---|---|
+| The first reading | 91 | 44 |
+| Summing and caching the slices | 38 | 5.2 |
+| Solving, and later rounds | 24 | 8.6 |
+| The fence, in the first attempt | 1.18 | 1.31 |
+| The look-up inside it | 0.043 | 0.084 |
+| In all | 154 | 59 |
+| The plan, of the 1,432 MB that it may have | 1,320 MB | 472 MB |
+| The coordinator's peak, with a `--memory` of 4,096 MiB | **4,439 MiB** | 3,469 MiB |
+
+The first ran beside the traffic and the reading as of the rewind. For its first 136 s a command of mine also counted the rewind's changes, by mistake. No other node passed 3,495 MiB.
+Even there some 12,000 pages were cached, though only two nodes had restarted. So many replicas' indexes did not serve the rewind. I suspect the splits, and did not check.
+The coordinator's peak came of [routes that it sent to its helpers](the-undos-caches.md#what-it-gained), by its profile of allocations. The second undo had that mended, but its plan was also smaller, so it does not prove the fix.
+
+The second had only 7,000 puts a second beside it. None failed, and the slowest took 1.8 s. A separate program checked 600,000 keys, of which half were the last to be put, and all were right. Every node had stopped within 4 s for the restart.
+
+**The plan was at 92% of its room.** It had 7.7 million exceptions after 19 minutes, so two more minutes of traffic would have had it refused. Four of those minutes were the drill's fault: it waited for the lost node to settle, which it no longer does.
+
+**Writes timed out while the rewind settled, and reads hardly did:** a get's p99 was 93 ms. The third run had that too. I did not find the cause. Slow hosts whose compactions fell behind are the suspect.
+
+**Backlogs outlived their use.** Five minutes after the overwrite, with no replica behind, nodes still held up to 5 GB of them. They give way on a full disk, so nothing failed, and I did not look further.
+Collection freed 23 MB on the median node, since the pins needed all the rest. That node ended with 21 GB on its disk.

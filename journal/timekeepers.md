@@ -88,3 +88,13 @@ Two older planted faults, in reads across ranges, also went unseen once rounds w
 | 500 seeds on 36 nodes, of `ece6f531` | Four failed because the simulator did not know the id of a node without replicas. |
 | 400 seeds on 36 nodes, 150 on 30 and 600 on 7, of `f48bcfa3` | None failed. |
 | The black-box test, two minutes each on 5, 7, 30 and 36 nodes, and five on 3 | No violation. |
+
+## The finer rules, at `8fa4fda2`
+
+A transaction across ranges makes its first round at its anchor. A busy node takes the locks meanwhile, and gives them up if the round is 250 ms late. A rewind or a freeze makes its round before it stops any writer. After 2 s without a round, a node refuses writes at once, until a round succeeds.
+A write that was logged just before it lost touch ends with "outcome unknown".
+
+**Restarts.** A timekeeper writes nothing for a round. Every node keeps a **ceiling** on its disk, about two seconds ahead of the time, and starts its clock there after a restart. A timekeeper takes only offers under its ceiling, and only those meant for its present life.
+If the number of timekeepers is odd, two majorities may share only one of them, and that one could have an old disk. So such a quorum needs one more member if any of its members has restarted.
+
+**Up to three nodes.** Any two ranges' quorums then share a node. So a write waits for an echo in place of the first round, and its own replication stands for the second. It makes rounds as well if a packet shows a later epoch or a wrong wall clock.

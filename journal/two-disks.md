@@ -41,6 +41,11 @@ It waited long only because the write did. With writes no longer behind the disk
 
 ## Result
 
-[The manual](../docs/performance.md#the-request-path) has the figures. The test freezes one node's file system, which first flushes it, and that holds up the other two nodes' syncs a little, since all three share one device.
+[The record](figures-and-targets.md#the-request-path) has the figures. The test freezes one node's file system, which first flushes it, and that holds up the other two nodes' syncs a little, since all three share one device.
 
 `TestNothingIsCommittedBeforeTheLeaderHasSyncedIt` asserted the old rule. Its successor has the same checks, with one follower naming a later life of the other. `TestWhenFollowersStandInForTheLeadersDisk` has each condition, and each has a planted fault.
+
+## The finer rules, at `8fa4fda2`
+
+An entry commits once a quorum has synced it. That quorum must include the leader, except in a range of three voters, where the two followers can stand in for it. So one disk that pauses holds up no write.
+A follower that restarts may forget what it has acknowledged. So each follower names the highest life of the other that it knows of, and the two count together only if neither has heard of a restart since the other acknowledged.

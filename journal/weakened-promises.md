@@ -49,3 +49,15 @@
 | Copies of a backup's folder still restore erased keys. | Ebb does not know of them. |
 | Any user can learn the keys at which ranges split, and a node on loopback trusts local programs. | Clients need the bounds in order to send a call to its range. A node without certificates has no users to tell apart, and takes no other address without `--insecure`. |
 | 40 TB, a rewind of 2 TB and 1.25 million operations a second have not been run or held. | They are targets, and the manual claims none of them. |
+
+## Finer rules
+
+These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
+
+- **A read just outside the window** is not refused at once. The node first waits up to about two seconds to hear whether a new pin holds it.
+
+- **A node that is cut off from the meta range** does not hear of pins. It reports a read outside the window as unavailable instead of too old.
+  It also goes on answering, rightly, under a pin that has been released, until that pin expires. If it cannot reach a range's majority either, it stops giving that range's past after 5 s, since it could miss an erasure. It stops at once if it reaches no range's majority.
+  If it has started since it was cut off, it answers no read of a range's past until it has caught up with that range's leader or has been trusted. Until it also knows the time, it answers only those that a pin holds.
+
+- **The meta range briefly has four replicas** as a cluster grows to five nodes or shrinks from five, since it goes between three and five one replica at a time. It stays at three while five would give one zone a majority. In the moment that it has four, losing a zone that holds two of them stops it until one is back.

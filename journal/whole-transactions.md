@@ -101,3 +101,26 @@ Short chains that cannot go below zero, overflow or lose their base are not kept
 - A rewind of format 1 does not say what it took back, and the history beneath it may be gone on some replicas only. Its versions count as one transaction, which can hold a bad one that a newer rewind would have released.
 - A `cut` counts its transactions afresh in each round, so with hundreds of thousands of conflicts its fence stands for longer.
 - One key's chain is built in memory, at 48 bytes a write. [The repair at its limits](repair-at-its-limits.md) has the bound on that, and the cost of many span deletes.
+
+## The finer rules, at `8fa4fda2`
+
+A rewind without a filter that a person has confirmed also counts what has been written since its preview, while arming and again inside the fence.
+
+The ranges log the **exceptions**, the transactions that are kept or discarded. The node reads what has been written since while they do, and
+does so a last time inside the fence, so transactions are whole as of R. A preview makes the same plan, and a rewind that follows it on the same node reuses it. The ranges then log its exceptions while they are armed.
+
+To save a preview, the meta range stores only what was asked for and the preview's timestamp. The first read of it stores the exceptions there too, and each range then uses them to replay its keys.
+A rewind that applies a saved preview first plans as of that timestamp. Each time it catches up, it compares its exceptions with the preview's.
+
+A filter may name a **list** of transactions by its digest. The client stores the ids in the meta range, and a node loads them from there to serve a plan's pages. Beside its
+exceptions, each range logs the listed ids that wrote there, so reads never need the meta range. A list stays for an hour after its last use, and for as long as the history of a rewind that used it.
+
+Suppose that rewinds 1 and 2 both take a transaction back. Undoing rewind 1 must not bring it back, because an undo reverses no later rewind.
+So an undo leaves a transaction as it is if a later rewind has decided one of its writes, or has switched another of them on or off in the same way.
+If an undo sees only part of some transaction, it therefore asks other ranges what has been switched since, and asks a last time inside the fence.
+If its repair found no write outside the spans and the left keys, it asks only there. Otherwise it asks every range.
+Should one of those be slow or have lost the history, it asks only where later rewinds reached and its transactions may have written.
+Of two undos that may share a transaction, the later gives way. If history that an undo needs is gone, it is refused unless it may cut.
+
+Plans may use a third of a node's `--memory`, at about 100 bytes for each transaction that is kept, discarded or built on. Those that are simply taken back cost almost nothing. A larger rewind is refused, and can be taken in parts by span or, unless it discards, by `--to` and `--until`, the latest first. One that fits by itself waits for the others.
+Another rewind of the same writes voids a plan. The job then starts again, and later rewinds of its keys wait for it.

@@ -31,3 +31,14 @@ The price is crossing the empty ranges twice. A limited scan now widens from 16 
 The cost is still two pages for each empty range. A node could answer for all its empty ranges at once, which is the next step if a queue's consumer is too slow. A consumer that starts each scan at its last key pays nothing.
 
 **Tests.** The simulator sends a quarter of all current reads across ranges the wide way. The first scripted tests passed without crossing the gap, because a new simulated cluster has every key written. They now empty it first.
+
+## The finer rules, at `8fa4fda2`
+
+| Read | How |
+|---|---|
+| Current, one range | After an echo, the leaseholder answers from what it has applied, usually from a cache of latest values. It waits for prepared transactions on its keys. |
+| Current, a few keys in several ranges | The keys are read twice, without locks. If a key changed in between, the read is made as in the next row. |
+| Current, across ranges | Each leader holds writers off for one round trip. The highest clock is the timestamp, every clock is moved past it, and the read goes on as of it. |
+| Current, over 256 ranges | Only ranges that were written lately are held, and at most 256. One request to each node beforehand and one afterwards show that the others have not changed. A scan with a limit first finds its last row as of now, and needs only the ranges up to there. |
+| As of now | The timestamp comes from one round, however many ranges are read, and no writer is held off. The node first moves its clock on by a round's length, so a second round is needed only if another has just done the same. `ebb now` works the same way. With up to three nodes, or no answer from the timekeepers in 100 ms, a read takes the highest clock among its ranges' leaders. |
+| As of T | Any replica that has closed T answers, and waits if T is up to a second away. Pages come from many ranges at once, and the read succeeds only if together they cover exactly the keys that were asked for. |

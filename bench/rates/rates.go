@@ -36,8 +36,8 @@ const (
 	// The closed loop has sharers clients, and manyCallers goroutines between them.
 	sharers, manyCallers = 5, 1024
 	requestTimeout       = 5 * time.Second
-	// holdBackOff is the share of a rate that is tried next, when it could not be held.
-	holdBackOff = 0.85
+	// holdFactor is the step between the rates that are tried for the whole of Hold.
+	holdFactor = 1.1
 )
 
 // Target is a loaded cluster under measurement.
@@ -220,13 +220,16 @@ func (t *Target) Cost(ctx context.Context, what string, mix traffic.Mix, rate fl
 	return nil
 }
 
-// Held finds the peak of a mix in short steps, and then comes down from it until a rate lasts.
+// Held finds about the peak of a mix in short steps, and then the highest rate that lasts. See journal/held-rate.md.
 func (t *Target) Held(ctx context.Context, what string, mix traffic.Mix) error {
 	s, closeAll, err := t.Warm(ctx, Independent, mix)
 	if err != nil {
 		return err
 	}
 	defer closeAll()
+	if _, _, err := t.Offer(ctx, s, Poisson(mix, t.From), t.Hold/4); err != nil { // new nodes are slow while their heaps grow
+		return err
+	}
 	_, peak, err := traffic.Climb(t.From, func(rate float64) (traffic.Step, error) {
 		step, _, err := t.Offer(ctx, s, Poisson(mix, rate), t.Step)
 		return step, err
@@ -235,18 +238,28 @@ func (t *Target) Held(ctx context.Context, what string, mix traffic.Mix) error {
 		return err
 	}
 	t.Report(what+": best short step, ops/s", peak.Served)
-	for rate := peak.Offered * holdBackOff; rate > peak.Offered/8; rate *= holdBackOff {
+	// A short step may have been lucky or unlucky, so the search goes either way until it has a rate that lasts below one that does not.
+	var report func()
+	for rate, fell := peak.Offered/holdFactor, false; rate > peak.Offered/8 && (report == nil || !fell); {
 		step, stats, err := t.Offer(ctx, s, Poisson(mix, rate), t.Hold)
 		if err != nil {
 			return err
 		}
-		if step.Good() {
+		if !step.Good() {
+			rate, fell = rate/holdFactor, true
+			continue
+		}
+		counted := *t
+		rate, report = rate*holdFactor, func() {
 			t.Report(what+": ops/s at p99 <= 20 ms", step.Served)
-			t.reportStep(what, step, stats)
-			return nil
+			counted.reportStep(what, step, stats)
 		}
 	}
-	return errors.New("no rate lasted within the limit")
+	if report == nil {
+		return errors.New("no rate lasted within the limit")
+	}
+	report()
+	return nil
 }
 
 func (t *Target) shared(ctx context.Context) error {

@@ -54,5 +54,6 @@ func (t *Target) Timeline(ctx context.Context, what string, mix traffic.Mix, rat
 	t.Report(what+": the worst window's p99, ms", worst)
 	t.Report(what+": slow windows, %", 100*slow/float64(len(described)))
 	t.Report(what+": failures", float64(step.Failed))
+	t.ReportLatency(what, &whole)
 	return errors.Join(err, beforeErr, afterErr)
 }

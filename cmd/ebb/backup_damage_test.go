@@ -19,6 +19,7 @@ import (
 // backupFiles is what lies under a backup root.
 type backupFiles interface {
 	Names() []string
+	Get(name string) []byte
 	// Swap replaces a file, or deletes it if data is nil, and returns what it held.
 	Swap(name string, data []byte) []byte
 }
@@ -40,9 +41,13 @@ func (f backupFolder) Names() (names []string) {
 	return names
 }
 
+func (f backupFolder) Get(name string) []byte {
+	data, _ := os.ReadFile(f.dir + "/" + name)
+	return data
+}
+
 func (f backupFolder) Swap(name string, data []byte) []byte {
-	path := f.dir + "/" + name
-	old, _ := os.ReadFile(path)
+	path, old := f.dir+"/"+name, f.Get(name)
 	err := os.RemoveAll(path)
 	if data != nil {
 		err = errors.Join(err, os.WriteFile(path, data, 0o600))
@@ -53,27 +58,30 @@ func (f backupFolder) Swap(name string, data []byte) []byte {
 	return old
 }
 
-func TestEveryDamagedFileIsNamed(t *testing.T) {
+func TestEveryDamagedFileIsNamed(t *testing.T) { inFolderAndBucket(t, damageEveryFile) }
+
+func inFolderAndBucket(t *testing.T, test func(t *testing.T, root string, files backupFiles)) {
 	t.Parallel()
 	t.Run("folder", func(t *testing.T) {
 		t.Parallel()
 		root := t.TempDir()
-		damageEveryFile(t, root, backupFolder{t, root})
+		test(t, root, backupFolder{t, root})
 	})
 	t.Run("S3", func(t *testing.T) {
 		t.Parallel()
 		bucket := new(s3test.Bucket)
 		server := httptest.NewServer(bucket)
 		t.Cleanup(server.Close)
-		damageEveryFile(t, "s3://bucket?endpoint="+server.URL, &bucket.Files)
+		test(t, "s3://bucket?endpoint="+server.URL, &bucket.Files)
 	})
+}
+
+func withCredentials(int) []string {
+	return []string{"env", backend.AccessKeyVariable + "=id", backend.SecretKeyVariable + "=secret"}
 }
 
 func damageEveryFile(t *testing.T, root string, files backupFiles) {
 	url, _, _ := strings.Cut(root, "?")
-	withCredentials := func(int) []string {
-		return []string{"env", backend.AccessKeyVariable + "=id", backend.SecretKeyVariable + "=secret"}
-	}
 	s, old := startWithRoot(t, root, devcluster.Options{SplitKeys: [][]byte{[]byte("m")}, Wrap: withCredentials})
 	s.run("ebb put a 1; ebb put e 1; ebb put x 1; ebb backup run %s/b; ebb put a 2; ebb backup run %[1]s/b; ebb put x 3; ebb backup run %[1]s/b", url)
 	s.run("ebb erase --key e --reason asked --yes --timeout 2m")

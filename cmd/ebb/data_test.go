@@ -111,7 +111,10 @@ func TestHostileBytesStayText(t *testing.T) {
 	const key, value, tag = `'"k\x00\xff\x1b[2J"'`, `'"\u009b\r\n$(touch pwned)"'`, `$'it\'s $(touch pwned) \302\233'`
 	s.run("ebb put --quoted %s old; sleep 0.1", key)
 	before := s.now()
-	s.run("ebb put --quoted %s %s --tag %s; ebb split --quoted %[1]s", key, value, tag)
+	s.run("ebb put --quoted %s %s --tag %s", key, value, tag)
+	// Much later, both writes would share the chart's first column, and neither would have appeared last.
+	preview := s.run("ebb activity --quoted --prefix %s", key).suggested("ebb rewind")
+	s.run("ebb split --quoted %s", key)
 	s.run("ebb get --quoted %s --json", key).has("key_base64", "awD/G1sySg==").has("value", "\u009b\r\n$(touch pwned)")
 	s.run(`ebb get --quoted %s --raw | cmp - <(printf '\302\233\r\n$(touch pwned)')`, key)
 	s.run("ebb pin add $'\\302\\233' --quoted --prefix %s", key)
@@ -124,7 +127,6 @@ func TestHostileBytesStayText(t *testing.T) {
 	}
 	s.run("ebb scan --all | ebb scan --keys-from - --count; ebb scan --all --json | ebb scan --keys-from - --count").prints("1\n1\n")
 
-	preview := s.run("ebb activity --quoted --prefix %s", key).suggested("ebb rewind")
 	s.run("%s --reason $'\\e[2J\\nwhy'", strings.Replace(preview, "--dry-run", "--yes", 1))
 	s.run("ebb rewinds; ebb rewinds --json; ebb rewinds 1; ebb rewinds 1 --changes")
 	s.run("test ! -e pwned; ebb get --quoted %s", key).prints("old\n")

@@ -53,6 +53,8 @@ func startIndexBench(b *testing.B, ranges int) indexBench {
 		Nodes:    *fixNodes,
 		Wrap:     func(int) []string { return []string{"env", "GOMAXPROCS=2"} },
 		NodeArgs: func(int) []string { return []string{"--memory", "4GiB"} },
+
+		Undeclared: true, // since release 0.5.0 knows of no counters
 	}
 	for i := range ranges {
 		first := i * *fixRows / ranges
@@ -138,15 +140,21 @@ func (x indexBench) compareWithGets() {
 	}), "20-rows-ms")
 }
 
-// BenchmarkIndexOfOneRange has a million invoices, all open at first. It then pays all but 20, which leaves the others' postings stale.
-// Run it with -benchtime 1x.
+// BenchmarkIndexOfOneRange has a million invoices in one range. Run it with -benchtime 1x.
 func BenchmarkIndexOfOneRange(b *testing.B) {
 	defer func(rows int) { *fixRows = rows }(*fixRows)
 	*fixRows = million
+	b.Run("rare", func(b *testing.B) {
+		x := startIndexBench(b, 1)
+		x.build(byCustomer)
+		x.compareWithGets()
+	})
+	b.Run("common", benchmarkCommonValue)
+}
+
+// benchmarkCommonValue has all invoices open at first. It then pays all but 20, which leaves the others' postings stale.
+func benchmarkCommonValue(b *testing.B) {
 	x, first := startIndexBench(b, 1), firstMillion
-	x.build(byCustomer)
-	x.compareWithGets()
-	x.must(client.IndexesOf(x.c).Drop(b.Context(), byCustomer.Name))
 	x.build(byDue)
 	open := client.LookupOptions{Equal: []any{"open"}, Spans: first, Limit: 20}
 	b.ReportMetric(x.median(time.Second/2, func() { x.lookUp(byDue.Name, open, 20, `"open"`) }), "common-ms")
@@ -219,24 +227,27 @@ func BenchmarkIndex(b *testing.B) {
 	}
 }
 
-// BenchmarkIndexedPuts measures the nodes' processor time for a put, singly and in batches, without an index and then with one. Run it with -benchtime 1x.
+// BenchmarkIndexedPuts measures the nodes' processor time for a put, singly and in batches, in a new cluster without an index and in one with.
+// Run it with -benchtime 1x, and its plain half with EBB_TEST_BINARY for an earlier release.
 func BenchmarkIndexedPuts(b *testing.B) {
-	x := startIndexBench(b, *indexRanges)
-	x.costOfPuts(1) // so that no step is the first
 	for _, name := range []string{"plain", "indexed"} {
-		if name == "indexed" {
-			x.build(byCustomer)
-		}
-		for _, size := range []int{1, 100} {
-			b.ReportMetric(x.costOfPuts(size), fmt.Sprintf("%s-put%d-µs", name, size))
-		}
+		b.Run(name, func(b *testing.B) {
+			x := startIndexBench(b, *indexRanges)
+			if name == "indexed" {
+				x.build(byCustomer)
+			}
+			x.costOfPuts("warm", 1, 2)
+			b.ReportMetric(x.costOfPuts(name+"-lone", 1, 5), "lone-µs")
+			b.ReportMetric(x.costOfPuts(name+"-batched", 100, 12), "batched-µs")
+		})
 	}
 }
 
 // costOfPuts returns the microseconds for each. Every put changes the indexed value. It is too short for many compactions, which BenchmarkPostings has.
-func (x indexBench) costOfPuts(size int) float64 {
+func (x indexBench) costOfPuts(step string, size, seconds int) float64 {
 	x.awaitRest()
-	const senders, seconds = 512, 5
+	defer profile(x.B, x.cluster, step)()
+	const senders = 512
 	rate := *indexRate * min(size, 5) / size
 	before, _ := usageOf(x.cluster)
 	began := time.Now()

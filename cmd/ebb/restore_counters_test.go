@@ -114,3 +114,18 @@ func TestADeletedCounterKeepsItsNumberPastTheWindow(t *testing.T) {
 	restored.run("ebb init --restore $ROOT/whole")
 	restored.run("ebb add n/new 1").prints("8\n")
 }
+
+func TestARestoreRaisesACounterThatOnlyTheBackupKnowsAsDeleted(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	s, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
+	s.run("ebb settings --counters n/; ebb txn add n/a 9 add n/b 9 add n/c 9 put t/9 good; ebb txn --force del-prefix n/; ebb backup run $ROOT/b")
+	const restore = "ebb restore $ROOT/b --prefix t/ --at latest --yes"
+	s.run(restore).lacks("n/a") // this cluster still has the numbers
+
+	other, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
+	other.run("ebb settings --counters n/; ebb txn add n/b 2 add n/c 20")
+	other.exits(2, restore).says(`"n/a" from 9 to 0`, `"n/b" from 9 to 2`).lacks("n/c")
+	other.run("%s --raise-counters", restore)
+	other.run("ebb scan --all").prints("n/a\t9\nn/b\t9\nn/c\t20\nt/9\tgood\n")
+}

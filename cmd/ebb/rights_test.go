@@ -74,6 +74,16 @@ func TestAWidenedPinIsRenewedWithinTheRights(t *testing.T) {
 	s.run("ebb pin add p --for 7d --token-file token; ebb pin release p --token-file token")
 }
 
+func TestPinIsNotExtendedOverARevokedRight(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb users add u >token; ebb users grant u history --prefix a/ --prefix b/")
+	s.run("ebb pin add both --prefix a/ --prefix b/ --for 1h --token-file token; ebb pin add kept --prefix b/ --for 1h --token-file token")
+	s.run("ebb users revoke u history --prefix a/")
+	s.run("! ebb pin add both --prefix b/ --for 7d --token-file token 2>&1").says("you cannot extend it")
+	s.run("ebb pin add kept --prefix b/ --for 7d --token-file token; ebb pin release both --token-file token")
+}
+
 func TestPartOfAListedRewindIsShownAsPart(t *testing.T) {
 	t.Parallel()
 	s := startSecure(t)

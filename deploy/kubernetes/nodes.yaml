@@ -88,6 +88,8 @@ spec:
             - --memory=3GiB
             # Anyone may write to the volume itself, which a node refuses. It makes this private folder inside.
             - --run-dir=/run/ebb/records
+            # For a shared volume, mount it in every pod, name it in the secret, and create the file .ebb-backups in it.
+            # To do without backups, delete this flag and BACKUP_ROOT below.
             - --backup-root=$(BACKUP_ROOT)
             - --json
           env:

@@ -166,7 +166,7 @@ func backupReleaseCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "release",
 		Short: "Let --keep delete the backups that are held for restores",
-		Long: `Backups do not expire for an hour after ebb restore has read them, or for a week after a restore in parts was interrupted.
+		Long: `Backups do not expire for an hour after ebb restore has read them, or for a week after release 0.5.0's restore in parts was interrupted.
 This ends those holds, which ebb backup shows. An unfinished restore cannot be resumed once its backups have expired.`,
 		Example: "  ebb backup release",
 		Args:    arguments(0, 0),

@@ -260,6 +260,8 @@ func (a *app) printDrill(result *report.Report, plot string) error {
 	}
 	if result.Wrong > 0 {
 		return fmt.Errorf("the drill got %s", text.Count(result.Wrong, "wrong answer"))
+	} else if result.UndoFailure != "" {
+		return fmt.Errorf("the drill's undo failed: %s", result.UndoFailure)
 	}
 	return nil
 }

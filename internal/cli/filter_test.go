@@ -72,6 +72,22 @@ func TestEveryEmptyFlagIsRefused(t *testing.T) {
 	walk((&app{rawStdout: io.Discard, stderr: io.Discard}).root())
 }
 
+func TestFlagsMayBeRepeatedWhereTheirHelpSaysSo(t *testing.T) {
+	var walk func(*cobra.Command)
+	walk = func(cmd *cobra.Command) {
+		cmd.Flags().VisitAll(func(f *pflag.Flag) {
+			promised := strings.Contains(f.Usage, "repeatable") || strings.Contains(f.Usage, "may be repeated")
+			if err := refuseSlips(cmd, []string{"--" + f.Name + "=a", "--" + f.Name + "=b"}); promised && err != nil {
+				t.Errorf("%s: %v", cmd.CommandPath(), err)
+			}
+		})
+		for _, sub := range cmd.Commands() {
+			walk(sub)
+		}
+	}
+	walk((&app{rawStdout: io.Discard, stderr: io.Discard}).root())
+}
+
 func TestPrintedTagSurvivesAShell(t *testing.T) {
 	want := []string{"--only-tag", `"a\x00b"`, "--quoted"}
 	if got := filterArgs(client.Filter{Tags: []string{"a\x00b"}}); !reflect.DeepEqual(got, want) {

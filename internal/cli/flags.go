@@ -113,6 +113,9 @@ func arguments(least, most int) cobra.PositionalArgs {
 // are set, and a reason is only a note. An empty --prefix is refused with advice where it names a span, and a drill may have none.
 var mayBeEmpty = []string{"join", "node zone", "reason", "prefix"}
 
+// repeatable is the annotation of a flag that takes many values, though it is not a slice.
+const repeatable = "repeatable"
+
 // refuseSlips refuses a flag that holds one value and is given two, of which pflag would keep the last. It also refuses
 // an empty value, which would pass for no flag: an unset variable in --only-tag "$TAG" must not make a rewind a plain one.
 func refuseSlips(cmd *cobra.Command, args []string) error {
@@ -126,7 +129,7 @@ func refuseSlips(cmd *cobra.Command, args []string) error {
 		if value == "" && !slices.Contains(mayBeEmpty, f.Name) && !slices.Contains(mayBeEmpty, cmd.Name()+" "+f.Name) {
 			return fmt.Errorf("--%s is empty; give it a value, or leave it out", f.Name)
 		}
-		if _, many := f.Value.(pflag.SliceValue); many {
+		if _, many := f.Value.(pflag.SliceValue); many || f.Annotations[repeatable] != nil {
 			return nil
 		}
 		if first, seen := given[f.Name]; seen && first != value {

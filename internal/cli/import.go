@@ -24,6 +24,9 @@ import (
 
 func init() { register(groupData, importCommand) }
 
+// importGC is the collector's percentage while files are decoded or checked, which makes much garbage and keeps next to nothing.
+const importGC = 400
+
 type importFlags struct {
 	read                         bulk.ReadOptions
 	dryRun, resume, allowRepeats bool
@@ -173,8 +176,7 @@ func (m *importer) check(ctx context.Context) (err error) {
 			progress.note(note)
 		}
 	}
-	// Checking makes much garbage and keeps next to nothing.
-	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	defer debug.SetGCPercent(debug.SetGCPercent(importGC))
 	if m.pipe == nil {
 		m.contents, err = bulk.Check(ctx, m.files, m.read, m.none, &rows)
 		return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"runtime/debug"
 	"sort"
 	"sync/atomic"
 	"time"
@@ -14,7 +15,7 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/columnar"
 )
 
-// convertParquet replaces files that are all Parquet by JSON Lines in one temporary file, which release removes.
+// convertParquet replaces files that are all Parquet by their rows in one temporary file, which release removes.
 // They are then checked, written in parts and resumed as any others are.
 func convertParquet(ctx context.Context, a *app, files []bulk.File, opts *bulk.ReadOptions) (release func(), err error) {
 	release = func() {}
@@ -38,11 +39,12 @@ func convertParquet(ctx context.Context, a *app, files []bulk.File, opts *bulk.R
 	}
 	var rows atomic.Int64
 	defer a.startProgress(func(elapsed time.Duration) string { return "Decoded " + showRate(rows.Load(), elapsed) }).stop()
+	defer debug.SetGCPercent(debug.SetGCPercent(importGC))
 	var start int64
 	for i, f := range files {
 		raw, closeFile, err := f.Open()
 		if err == nil {
-			err = columnar.ToJSONLines(ctx, lines, raw, sizeOf(raw), opts.Documents == nil, &rows)
+			err = columnar.Decode(ctx, lines, raw, sizeOf(raw), opts.Documents == nil, &rows)
 			closeFile()
 		}
 		if err != nil {
@@ -55,7 +57,7 @@ func convertParquet(ctx context.Context, a *app, files []bulk.File, opts *bulk.R
 		section := io.NewSectionReader(lines, start, end-start)
 		files[i].Open, start = func() (io.ReaderAt, func(), error) { return section, func() {}, nil }, end
 	}
-	*opts = bulk.ReadOptions{Format: bulk.JSONLines, Documents: opts.Documents, Unique: opts.Unique}
+	*opts = bulk.ReadOptions{Format: bulk.Decoded, Documents: opts.Documents, Unique: opts.Unique}
 	return release, nil
 }
 

@@ -19,6 +19,7 @@ func addTypeFlag(cmd *cobra.Command, usage string, state func(name, typed string
 		}
 		return state(arg[:i], arg[i+1:])
 	})
+	cmd.Flags().Lookup("type").Annotations = map[string][]string{repeatable: {"yes"}}
 }
 
 // addInputFlags adds the flags that describe a file of rows or of keys.

@@ -129,8 +129,8 @@ func (c *conn) flushNow() {
 	}
 }
 
-// hold adds bytes to the backlog, or takes them off.
-func (c *conn) hold(bytes int64) {
+// addBacklog adds bytes to the backlog, or takes them off.
+func (c *conn) addBacklog(bytes int64) {
 	if c.backlog.Add(bytes); c.answers != nil {
 		c.answers.used.Add(bytes)
 	}
@@ -172,7 +172,7 @@ func (c *conn) push(f frame) {
 
 func (c *conn) count(weight int64) {
 	c.unsent.Add(weight)
-	c.hold(weight)
+	c.addBacklog(weight)
 }
 
 // sendRequest encodes a request at once, since its sender may change it.
@@ -350,5 +350,5 @@ func (c *conn) drop() {
 func (c *conn) dropQueued() {
 	c.queue, c.out = nil, outflow{}
 	c.unsent.Store(0)
-	c.hold(-c.backlog.Load())
+	c.addBacklog(-c.backlog.Load())
 }

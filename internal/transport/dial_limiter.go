@@ -39,7 +39,7 @@ func (t dialLimiter) enter(ctx context.Context, hold time.Duration) (leave func(
 }
 
 // addressWidth is how many connections all the clients of a process make to one address at once. If thousands began together,
-// each would hold a stranger's seat while it waited for this process, until the node evicted it, and none would finish.
+// each would hold a stranger's slot while it waited for this process, until the node evicted it, and none would finish.
 const addressWidth = 64
 
 // clientDials has a dialLimiter for each address, so a silent one holds up no other.

@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -45,4 +47,26 @@ func TestClientsOfOneProcessTakeTurnsToGreetANode(t *testing.T) {
 	for _, pool := range pools {
 		answered(t, pool, address, get([]byte("k")))
 	}
+}
+
+func TestAFullDialLimiterAdmitsOneForEachThatLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const width, waiting, hold = 4, 3, time.Minute
+		limiter, leaves := make(dialLimiter, width), make(chan func(), width+waiting)
+		for range width + waiting {
+			go func() { leaves <- limiter.enter(t.Context(), hold) }()
+		}
+		inside := func(when string, want int) {
+			if synctest.Wait(); len(leaves) != want {
+				t.Fatalf("%s, %d are inside, and not %d", when, len(leaves), want)
+			}
+		}
+		inside("at first", width)
+		leave := <-leaves
+		leave()
+		leave()
+		inside("after one has left twice", width)
+		time.Sleep(hold)
+		inside("once their time is up", width+waiting-1)
+	})
 }

@@ -63,7 +63,7 @@ func FuzzReceive(f *testing.F) {
 			_, _ = peer.send(long, long.SizeVT(), requestTransfer(long, long.SizeVT()), func(*pb.Response) {})
 			link.conn.sendChunked(&transfer{Transfer: &pb.Transfer{Id: 1}, body: pieces{make([]byte, 2*chunkBytes)}, offered: true, order: 1})
 			for _, c := range []*conn{newSession(memory, caller, false).conn, peer.conn, link.conn} {
-				c.useCredits(0, nil, nil)
+				c.useCredits(0, "", nil, nil)
 				for piece := range slices.Chunk(data, int(cut)+1) {
 					if output(c); c.Receive(piece) != nil {
 						break

@@ -137,7 +137,7 @@ func TestCallsThatTimeOutAreNotCarriedOn(t *testing.T) {
 }
 
 func TestWindowFollowsTheNetwork(t *testing.T) {
-	var w window
+	var w congestionWindow
 	// carry sends for a while over a link, and returns the share of its rate that is used, and the queue at the end.
 	carry := func(perSecond int, roundTrip time.Duration) (share float64, queue time.Duration) {
 		const length = 20 * time.Second

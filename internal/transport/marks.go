@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/transport/credit"
 )
@@ -23,10 +24,12 @@ type flow struct {
 	timer *time.Timer
 }
 
-// useCredits is called before the connection starts. feeds and tells are the window's.
-func (c *conn) useCredits(roundTrip time.Duration, feeds, tells *credit.Gauge) {
+// useCredits is called before the connection starts. feeds and tells are the window's. If it feeds one, it leads to neighbour.
+func (c *conn) useCredits(roundTrip time.Duration, neighbour string, feeds, tells *credit.Gauge) {
 	w := credit.New(now(), roundTrip)
-	if w.Feeds, w.Tells = feeds, tells; tells != nil {
+	if feeds != nil {
+		w.Feed(feeds, neighbour)
+	} else if w.Tells = tells; tells != nil {
 		tells.Clients.Add(1)
 		context.AfterFunc(c.ctx, func() { tells.Clients.Add(-1) })
 	}
@@ -95,7 +98,11 @@ func (c *conn) takeMark(body []byte) error {
 	m := credit.Mark{Sent: word(0), Seen: word(1), Clock: word(2), Echo: word(3)}
 	m.Within, m.Queue = time.Duration(body[markBytes-2])*time.Millisecond, time.Duration(body[markBytes-1])*time.Millisecond
 	c.mu.Lock()
-	f.window.Read(now(), m)
+	arrived := now()
+	if s, late := c.socket.Load(), f.window.Lateness(arrived, m); s != nil && late > 0 {
+		arrived -= min(kernel.SinceArrival(*s), late)
+	}
+	f.window.Read(arrived, m)
 	due := len(c.queue) > 0 || m.Within > 0
 	if c.mu.Unlock(); due {
 		c.flush()

@@ -17,8 +17,8 @@ func TestCallsShareAWriteWhileEarlierOnesAreOverdue(t *testing.T) {
 		served := 0
 		caller := newConn(newPeer(NewPool(Config{}), "node"))
 		node := newSession(NewMemory(plenty), Caller{Handle: func(*pb.Request, func(*pb.Response)) { served++ }}, false).conn
-		caller.useCredits(0, nil, nil)
-		node.useCredits(0, nil, nil)
+		caller.useCredits(0, "", nil, nil)
+		node.useCredits(0, "", nil, nil)
 		carry := func(to *conn, data []byte) {
 			t.Helper()
 			if err := to.Receive(data); err != nil {
@@ -114,8 +114,8 @@ func TestANodeGaugesItsNeighboursAndTellsItsClients(t *testing.T) {
 
 func TestAMarkArrivesAsItWasSent(t *testing.T) {
 	c := newConn(nil)
-	c.useCredits(0, nil, nil)
 	const queue = 25 * time.Millisecond
+	c.useCredits(queue, "", nil, nil)
 	if err := c.takeMark(appendMark(nil, credit.Mark{Sent: 7, Within: 200 * time.Millisecond, Queue: queue})[headerBytes:]); err != nil {
 		t.Fatal(err)
 	}
@@ -138,7 +138,7 @@ func TestACallerIsReadAgainOnceItHasTakenItsAnswers(t *testing.T) {
 	value := make([]byte, maxFrame/2)
 	answer := func(req *pb.Request, done func(*pb.Response)) { done(valueResponse(req.Id, value)) }
 	node, s := newSession(NewMemory(plenty), Caller{Handle: answer}, false).conn, new(pausedSocket)
-	node.useCredits(0, nil, nil)
+	node.useCredits(0, "", nil, nil)
 	node.socket.Store(new(socket.Conn(s)))
 	for range maxUnsent / len(value) {
 		if err := node.Receive(frames(kindMessage, get([]byte("k")))); err != nil {

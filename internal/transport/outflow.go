@@ -67,7 +67,7 @@ type outflow struct {
 	offers map[uint64]offer
 	// behind has an entry for each order that has a transfer under way, with those that wait for it.
 	behind map[uint64][]*transfer
-	window window
+	window congestionWindow
 }
 
 type offer struct {
@@ -82,7 +82,7 @@ func (c *conn) sendChunked(t *transfer) {
 	}
 	t.left = t.body.size()
 	t.Size, t.Queued = uint32(t.left), int64(now())
-	c.hold(int64(t.left))
+	c.addBacklog(int64(t.left))
 	if c.holdsOrder(t.order) {
 		c.out.behind[t.order] = append(c.out.behind[t.order], t)
 		return
@@ -143,7 +143,7 @@ func (c *conn) takeVerdict(id uint64, granted bool) {
 		c.out.ready = append(c.out.ready, o.transfer)
 	default:
 		if delete(c.out.offers, id); !o.granted {
-			c.hold(-int64(o.left))
+			c.addBacklog(-int64(o.left))
 		}
 		c.passOrder(o.order)
 	}
@@ -173,7 +173,7 @@ func (c *conn) queueChunks() {
 				c.push(frame{kind: kindWithdraw, body: id, size: id.SizeVT()})
 			}
 			delete(c.out.offers, t.Id)
-			c.hold(-int64(t.left))
+			c.addBacklog(-int64(t.left))
 		} else {
 			size := min(t.left, chunkBytes)
 			if !c.out.window.take(size) {
@@ -197,7 +197,7 @@ func (c *conn) queueChunks() {
 func (c *conn) appendChunk(buf []byte, t *transfer, size int) []byte {
 	buf = binary.BigEndian.AppendUint64(appendHeader(buf, kindChunk, stampBytes+size), uint64(now()))
 	c.chunksOut.Add(1)
-	c.hold(-int64(size))
+	c.addBacklog(-int64(size))
 	for len(t.body) > 0 && len(t.body[0]) <= size {
 		buf, size = append(buf, t.body[0]...), size-len(t.body[0])
 		t.body[0], t.body = nil, t.body[1:]

@@ -440,7 +440,7 @@ func (p *peer) tick() bool {
 		return true
 	}
 	p.watchMotion(at)
-	ping, overdue := v == doubtful && p.up, p.takeOverdue(at)
+	ping, overdue := v == suspect && p.up, p.takeOverdue(at)
 	p.mu.Unlock()
 	if ping {
 		c.signal(kindPing, 0)

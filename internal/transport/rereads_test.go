@@ -27,13 +27,13 @@ func TestADroppedAnswerIsNotReadAgainUntilThereIsRoom(t *testing.T) {
 			t.Errorf("%s: %d were read and %d kept, want %d and %d", what, len(reading), kept, wantRead, wantKept)
 		}
 	}
-	s.conn.hold(maxBacklog)
+	s.conn.addBacklog(maxBacklog)
 	ask("first tries, with no room", "long", size, 10, 0)
 	ask("later tries", "long", size, 0, 0)
 	ask("a short read beside them", "short", 10, 10, 0)
-	s.conn.hold(-3 * size)
+	s.conn.addBacklog(-3 * size)
 	ask("room for three", "long", size, 3, 3)
-	s.conn.hold(-3 * size)
+	s.conn.addBacklog(-3 * size)
 	ask("the same room, once the value has grown", "long", 3*size, 3, 3)
 	s.conn.drop()
 	ask("the caller has caught up", "long", size, 10, 10)

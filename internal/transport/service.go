@@ -60,8 +60,8 @@ func NewService(config ServiceConfig) *Service {
 // Close resets every connection, and those that come later.
 func (s *Service) Close() { s.close(errors.New("the node is stopping")) }
 
-// Seat is a connection's place among those that a node has room for.
-type Seat interface {
+// Slot is a connection's place among those that a node has room for.
+type Slot interface {
 	// LoggedIn is told that the greeting has been accepted, and whether as a node's. Its error refuses the connection after all.
 	LoggedIn(node bool) error
 	// Leave is called once the connection has closed.
@@ -70,7 +70,7 @@ type Seat interface {
 
 // Serve takes a connection whose Preface has been read, through secure unless that is nil. It returns after the
 // handshake, for which the caller may have set a deadline.
-func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
+func (s *Service) Serve(raw *net.TCPConn, secure *Secure, slot Slot) {
 	var stream io.ReadWriter = raw
 	var state *tls.ConnectionState
 	if secure != nil {
@@ -86,14 +86,14 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 		if caller, err = s.Accept(raw.RemoteAddr(), state, g); err != nil {
 			return err
 		}
-		return seat.LoggedIn(g.Role != pb.Greeting_CLIENT)
+		return slot.LoggedIn(g.Role != pb.Greeting_CLIENT)
 	})
 	if err == nil && secure == nil {
 		err = challenge(raw)
 	}
 	if err != nil || raw.SetDeadline(time.Time{}) != nil {
 		_ = raw.Close()
-		seat.Leave()
+		slot.Leave()
 		return
 	}
 
@@ -105,9 +105,9 @@ func (s *Service) Serve(raw *net.TCPConn, secure *Secure, seat Seat) {
 		c = newSession(s.Memory, caller, greeting.Role == pb.Greeting_PEER).conn
 	}
 	if pool := s.pool.Load(); greeting.Credits {
-		c.useCredits(roundTrip, pool.gaugeFor(greeting.Role, pb.Greeting_NEIGHBOUR), pool.gaugeFor(greeting.Role, pb.Greeting_CLIENT))
+		c.useCredits(roundTrip, greeting.Address, pool.gaugeFor(greeting.Role, pb.Greeting_NEIGHBOUR), pool.gaugeFor(greeting.Role, pb.Greeting_CLIENT))
 	}
-	s.watch(c, seat.Leave)
+	s.watch(c, slot.Leave)
 	c.start(raw, secure, socket.Options{Poller: s.Poller, Urgent: greeting.Role != pb.Greeting_CLIENT})
 }
 

@@ -39,7 +39,7 @@ type verdict int
 
 const (
 	alive verdict = iota
-	doubtful
+	suspect
 	dead
 )
 
@@ -54,7 +54,7 @@ func (s *silence) answered(took time.Duration) {
 	s.rtt, s.putOff = min(s.rtt, took), min(s.putOff, took.Truncate(pingAfter))
 }
 
-// tick is called once a tick while calls wait. It says doubtful once for each silence: time to ping.
+// tick is called once a tick while calls wait. It says suspect once for each silence: time to ping.
 func (s *silence) tick(now time.Duration, reads uint64) verdict {
 	if reads != s.reads {
 		if s.asked != 0 {
@@ -71,7 +71,7 @@ func (s *silence) tick(now time.Duration, reads uint64) verdict {
 	switch s.quiet += tick; {
 	case s.asked == 0 && s.quiet >= pingAfter+max(s.putOff, s.lull):
 		s.asked, s.pinged, s.putOff = s.quiet, now, min(2*s.putOff+pingAfter, longestPutOff)
-		return doubtful
+		return suspect
 	case s.unanswered(max(s.rtt, s.recentLag(now))):
 		return dead
 	}

@@ -13,7 +13,7 @@ func TestPingsGrowRarerWhileAnswersAreSlow(t *testing.T) {
 		var pinged time.Duration
 		s.quiet = 0
 		for v := alive; v != dead; v = s.tick(at, 0) {
-			if v == doubtful {
+			if v == suspect {
 				pinged = s.quiet
 			}
 		}

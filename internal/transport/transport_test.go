@@ -176,7 +176,7 @@ func TestSilenceAllowsForASlowPeer(t *testing.T) {
 			switch s.tick(at, s.reads) {
 			case dead:
 				return waited, pings
-			case doubtful:
+			case suspect:
 				pings++
 			}
 		}

@@ -1,4 +1,4 @@
-# Sound ranges keep the locks of an abandoned range's transactions (open)
+# Sound ranges kept the locks of an abandoned range's transactions for ever
 
 **Found by** an independent model's test of the changes of members.
 
@@ -7,7 +7,7 @@ Scans and span deletes across those keys failed too, and the ranges' closed time
 
 **Cause.** Only a transaction's home range knows its outcome, and that range is dead.
 
-**Why it is open.** None of these was built.
+**Why it was left at first.** None of these was built.
 
 | Option | Why not |
 |---|---|
@@ -21,4 +21,6 @@ No rule can be right: an acknowledged transaction and a refused one can leave th
 The keys give an error, and never a wrong answer. Their ranges also collect no history from the lock's time on.
 Since [the abandoned keys are recorded](abandoned-range-holds-other-work-up.md), status names these locks, and they hold up neither its check nor a freeze.
 
-**Test.** `TestLockOfAnAbandonedRangeStaysForEver` is expected to fail.
+**Fix.** [A recovery](../last-resort-recovery.md) rebuilds the home, and so frees the locks. They stay until then.
+
+**Test.** `TestRecoveryFreesTheLockOfAnAbandonedRange`.

@@ -1,6 +1,6 @@
 # Listing one tag's breaks panicked
 
-**Found by** a tester who compared each writer's count with its listing. It was never released.
+**Found by** comparing each writer's count with its listing. It was never released.
 
 **How it showed.** `ebb check breaks NAME --only-tag TAG` always panicked.
 

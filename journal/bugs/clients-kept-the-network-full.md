@@ -7,6 +7,6 @@
 **Fix.** [Each of those is rationed](../quiet-clients-and-elections.md) while there is a queue, and [a silent connection is kept](../fewer-packets-in-a-queue.md). Those entries have the failed attempts and the costs. No format or protocol changes.
 On the six nodes, calls succeed again 8 s after the outage, and the last that fails begins after about 7 s. They are slow until second 16.
 
-**What is left.** `TestFleetRecoversFromCongestion` is still expected to fail, as are two tests at nine tenths of the network's room. It has not been run again on 300 nodes.
+**Since then.** [Credits](../credits.md) later made `TestFleetRecoversFromCongestion` pass, and the two tests at nine tenths of the network's room.
 
 **Tests.** `TestQuietClientSendsLittleIntoAFullNetwork`, `TestASilentConnectionIsUsedAgainOnceItAnswers`, `TestAFullNetworkIsNotFilledWithTestsOfLinks`, `TestLookupsDoNotKeepLargeSurveysRunning`, and those in `consensus/queue_test.go`.

@@ -1,6 +1,6 @@
 # The console gave an estimate as exact
 
-**Found by** a tester who followed every use of an estimated summary. It was never released.
+**Found by** following every use of an estimated summary. It was never released.
 
 **How it showed.** A preview's heading and its button gave the estimated count of keys without "about". If the sample had no changed key, the heading said that no key changes. Only a note beneath the totals said that they were estimates.
 

@@ -1,6 +1,6 @@
 # The first break of a huge commit is slow to list (open)
 
-**Found by** a tester who rewound 300,000 keys under a check that had a group for each.
+**Found by** rewinding 300,000 keys under a check that had a group for each.
 
 **How it showed.** `ebb check breaks` timed out after 10 s, and `ebb check show` left out its first breaks. With a longer timeout, two breaks took 8 s on a busy machine with one of three nodes down. The counts were right.
 

@@ -48,3 +48,5 @@ A broken hold is safe for the reason that an expired one is: the release finds i
 
 **Second reader.** By reading, it allows no stale or torn read. A read across ranges takes its timestamp only if every release finds its hold, and a second copy of a hold counts only from when it was granted. A rewind's hold, which stands in for a fence, cannot be broken.
 A fix's old age is only on its claims, which break nothing. A rewind counts as older than any read, so its fence breaks their holds. A read is put off for as long as the writers that reach its ranges began over 50 ms before it. One that is sent again by its client starts with a new age.
+
+With holds broken, the rounds no longer made a difference, and they were [deleted](../smaller-core.md#shared-holds).

@@ -1,6 +1,6 @@
 # Parquet changed some odd values in silence
 
-**Found by** a tester, with files that DuckDB wrote and an export of over 8 MiB.
+**Found by** testing with files that DuckDB wrote and an export of over 8 MiB.
 
 **How it showed.** An import stored the time `24:00:00` as `00:00:00`, and an infinite timestamp in nanoseconds as a day in 2262 or 1677.
 An export wrote the string `"1234"` as the number 1234, if the first rows had made its column one of numbers. Among the first rows, the same string made the column `json`.

@@ -1,7 +1,19 @@
-# A pin's owner can extend it over keys whose right has been revoked (open)
+# A pin's owner could extend it over keys whose right had been revoked
 
-**Found by** reading. It has not been tried.
+**Found by** reading. It cost space, and no data or answer, since each read checks its own rights.
 
-**Cause.** The front door checks the `history` right over the spans that a request names. Adding a pin of the same name gives all its spans the later expiry, and those that it had already are not checked again. So an owner who keeps the right over any key can keep the rest held.
+**Cause.** The front door checks the `history` right over the spans that a request names. Adding a pin of the same name gives all its spans the later expiry, and those that it had already were not checked again. So an owner who kept the right over any key could keep the rest held.
 
-**Why it is open.** It costs space, and no data or answer. Each read checks its own rights, an erasure does not wait for pins, the extension is in the audit log, and an administrator can release the pin. A check must tell the spans that the owner asked for from those that Ebb adds for repairs, which need no right, and a pin does not record that.
+A pin also holds keys that its owner never had a right over: those that every repair leaves, the outlines of listed rewinds, and the gaps of a widened pin. The record did not say which those were.
+
+| Option | Outcome |
+|---|---|
+| Demand the right over all of the pin | No widened pin could be renewed by its owner. |
+| Drop the revoked keys from the pin | A pin never comes to hold less, and an undo may rely on it. |
+| Store a hash of the owner's rights, and be strict once it differs | A new grant would end the renewals of a widened pin. |
+| **Store the grants that met the pin** | Chosen. That is one short span as a rule. An extension is refused if one of them is gone. |
+
+**Left.** A pin from before cluster version 6, or from a recovered meta range, can be extended once more, and then has its grants.
+The grants may take no more room than the pin's spans, or 1 KiB, so a widened pin over hundreds of grants records only some.
+
+**Test.** `TestPinIsNotExtendedOverARevokedRight`.

@@ -14,4 +14,6 @@
 **Test.** `test_refusal_is_read_though_a_large_body_could_not_be_sent`.
 
 **Independent test.** Over TLS, directly and through nginx, a first call at exit and a write of 4 MiB both work, and nginx's own 413 is reported as not applied.
-With a replaced token, a write of 4 MiB through nginx still ends as an unknown outcome, which is safe. Where nginx buffers the request, the error does not mention the token.
+With a replaced token, a write of 4 MiB through nginx still ended as an unknown outcome. nginx reads no answer once it has failed to send, and reports 502.
+
+**Second fix.** Before it refuses a token, or says that it is not ready, a node now reads the body, as it already did for one that is too long. It reads no more than a request may have, for at most 10 s, and keeps none of it. `TestRefusalOfATokenWaitsForALargeBody` sends as nginx does.

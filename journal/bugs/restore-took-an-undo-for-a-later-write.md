@@ -13,3 +13,7 @@
 **What still holds a key,** and is listed: over 16 changes beneath a rewind, a part of a fix's adds, and, once only the backups have them, the undo of a plain rewind or a span delete that was taken back.
 
 **Tests.** `TestARestoreWithUntilKeepsOnlyTheLaterChangesThatStand` and `TestARestoreWithUntilSeesAnUndoThatOnlyTheBackupsHave`.
+
+**The simulator's check** accepted either outcome wherever a rewind had put back the value at `--until`. It now works the outcome out from the rewinds' records where it can, which was in 60 of 132 such cases in 200 storms.
+The rest need to know which writes a rewind with a filter switched. A feed does not say, and these keys are not in the eager model.
+One of those storms also met a rightful refusal that the check lacked: a full backup came later than the retention, and left a gap. The check now looks for that gap among the chains.

@@ -1,6 +1,6 @@
 # A restored check missed the first writes, and then froze nobody
 
-**Found by** a tester who restored a cluster and wrote bad rows as soon as it served. It was never released.
+**Found by** restoring a cluster and writing bad rows as soon as it served. It was never released.
 
 **How it showed.** Those writes were not counted. The check said that it lacked their history, which it had. It also took the bad rows for ones that had failed when it was declared, so it froze nobody from then on.
 

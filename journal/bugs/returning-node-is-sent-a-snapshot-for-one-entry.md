@@ -14,4 +14,4 @@ My first fix always started at the later of the two. Four scenarios of reverted 
 A receiver of 0.5.0 does not. If it is also reverted, that replica can wait until its node is upgraded or the leader changes.
 
 **Test.** `TestAbsentNodeThatMissedACommitIsSentWhatItMissed` failed in 12 seeds of 12, and now passes in 40 of 40.
-The split's scenario now fails in 1 seed of 40. Its range holds only a few hundred bytes, so a snapshot can rightly be the smaller.
+The split's scenario then failed in 1 seed of 40, for [another reason](../outdated-scenarios.md#a-lagging-replicas-two-splits).

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/ebbkv/ebb/client"
 )
 
 func TestPython(t *testing.T) {
@@ -21,11 +23,18 @@ func TestPython(t *testing.T) {
 	// With -S, nothing but the standard library can be imported beside the client.
 	l := language{
 		dir: dir, tests: []string{"python3", "-S", "-m", "unittest", "test_client"},
-		transactTests: []string{"python3", "-S", "-m", "unittest", "test_transact"}, draftTests: []string{"python3", "-S", "-m", "unittest", "test_draft"},
+		transactTests: []string{"python3", "-S", "-m", "unittest", "test_transact", "test_transact_model"}, draftTests: []string{"python3", "-S", "-m", "unittest", "test_draft"},
 		example: []string{"python3", "-S", "ledger.py"}, driver: []string{"python3", "-S", "driver.py"},
 	}
 	l.run(t)
 	t.Run("the guide's draft", l.guidesDraft)
+	t.Run("billing", func(t *testing.T) {
+		t.Parallel()
+		c, db := start(t)
+		_, err := db.DeclareCounters(t.Context(), client.CounterChange{Add: [][]byte{[]byte("seq/")}})
+		check(t, err)
+		output(t, l.against(t, c, "http://", "python3", "-S", "-m", "unittest", "test_billing"))
+	})
 	t.Run("forks", func(t *testing.T) {
 		t.Parallel()
 		c, _ := start(t)

@@ -22,10 +22,10 @@ func TestTypeScript(t *testing.T) {
 	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(source, "test"))))
 	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(source, "examples"))))
 	output(t, command(t, dir, filepath.Join(source, "node_modules/.bin/tsc"), "--strict", "--target", "es2022", "--module", "nodenext",
-		"--typeRoots", filepath.Join(source, "node_modules/@types"), "client.test.ts", "transact.test.ts", "draft.test.ts", "driver.ts", "ledger.ts"))
+		"--typeRoots", filepath.Join(source, "node_modules/@types"), "client.test.ts", "transact.test.ts", "model.test.ts", "draft.test.ts", "driver.ts", "ledger.ts"))
 	language{
 		dir: dir, tests: []string{"node", "--test", "client.test.js"},
-		transactTests: []string{"node", "--test", "transact.test.js"}, draftTests: []string{"node", "--test", "draft.test.js"},
+		transactTests: []string{"node", "--test", "transact.test.js", "model.test.js"}, draftTests: []string{"node", "--test", "draft.test.js"},
 		example: []string{"node", "ledger.js"}, driver: []string{"node", "driver.js"},
 	}.run(t)
 }

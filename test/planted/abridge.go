@@ -2,7 +2,7 @@ package main
 
 // Faults in abridging the chain of a busy key, and in reading only the suspects' keys.
 func init() {
-	const abridge, adds = "storage/mvcc/abridge.go", "storage/mvcc/index_adds.go"
+	const abridge, adds = "storage/mvcc/abridge.go", "storage/mvcc/change_index_adds.go"
 	busy := func(name, file, old, replacement string) fault {
 		return fault{name: "abridging: " + name, unit: "TestRepairsOfBusyKeysEqualTheModel", unitIn: "storage/query", edits: []edit{{file, old, replacement}}}
 	}

@@ -76,7 +76,7 @@ func init() {
 			{"kv/concurrency.obstacle", " || keys.Has(g.elsewhere(), l.Anchor)", ""},
 		}},
 		{name: "an attempt that has ended still takes its lock", script: true, edits: []edit{
-			{"kv/commit.Resolve", "p.conflicts.TurnAway(res.Id)\n", "\n"},
+			{"kv/commit.Resolve", "if unlocked || l != nil", "if l != nil"},
 		}},
 		{name: "arming ignores locks", script: true, edits: []edit{
 			{"kv/replica.probe", "l.Stamp <= q.Since &&", "$0 false &&"},

@@ -41,7 +41,7 @@ func init() {
 			{"cluster/backup.firstStretch", "parts[0].Threshold", "t.Highest"},
 		}},
 		{name: "backup: a restored node goes by its wall clock", scenario: "TestRestoredClockStartsAboveTheBackup", edits: []edit{
-			{"kv/store.Finish", "SetCeiling(clock)", "SetCeiling(1)"},
+			{"kv/store.Finish", "SetClockBound(clock)", "SetClockBound(1)"},
 			{"kv/replica.BootstrapRestored", "= from.At, t.Highest", "= 0, t.Highest"},
 		}},
 		{name: "backup: increments wait for a full backup", scenario: "TestIncrementsGoOnDuringALongFullBackup", edits: []edit{

@@ -4,11 +4,11 @@ package main
 func init() {
 	const (
 		chains, census, listing = "storage/query/chains.go", "storage/chain/census.go", "cluster/repair/listing.go"
-		index, walk, replay     = "storage/mvcc/index.go", "storage/mvcc/index_walk.go", "storage/mvcc/replay.go"
+		index, walk, replay     = "storage/mvcc/change_index.go", "storage/mvcc/change_index_walk.go", "storage/mvcc/replay.go"
 	)
 	faults = append(faults,
 		// Choosing the keys.
-		inRule("the index selects by a chunk's first writer", "storage/mvcc/index_merge.go", "b.writers[b.writer] ||", "b.writers[0] ||"),
+		inRule("the index selects by a chunk's first writer", "storage/mvcc/change_index_merge.go", "b.writers[b.writer] ||", "b.writers[0] ||"),
 		inRule("discarding looks only at the bad keys", walk, " && (rule.Dependents != pb.Rule_UNDO || rule.Suspects != nil) {", " {"),
 		inRule("an undo finds no keys under a marker", walk, "s = SwitchedBy(v.exceptions(m).Narrow(m.Rule, m.To, m.At), m.To, s.After)", "return s, m != nil"),
 		fault{name: "repair: a rebuild's gap is taken to have its writes", unit: "TestAGapThatIsBeingRebuiltDoesNotPassForHavingItsWrites", unitIn: "storage/mvcc", edits: []edit{

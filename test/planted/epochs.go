@@ -9,7 +9,7 @@ func init() {
 		{name: "epochs: using an epoch below its floor", unit: "TestFloorIsAboveEverySealedClock", edits: []edit{
 			{"cluster/epoch.Learn", "h.cfg.Clock.Forward(e.Floor)", ""},
 		}},
-		{name: "epochs: sealing a keeper that has not passed its ceiling", unit: "TestEpochOpensOnlyWithEnoughSeals", edits: []edit{
+		{name: "epochs: sealing a keeper that has not passed its clock bound", unit: "TestEpochOpensOnlyWithEnoughSeals", edits: []edit{
 			{"cluster/epoch.Answer", "!h.cfg.Health().Fit", "false"},
 		}},
 		{name: "epochs: sealing a bare majority after a restart", unit: "TestEpochOpensOnlyWithEnoughSeals", edits: []edit{
@@ -22,7 +22,7 @@ func init() {
 			{"cluster/epoch.Answer", "h.save(ctx, true)", "ctx.Err()"},
 		}},
 		{name: "epochs: leaving the opening to the meta leader", scenario: "TestEpochOpensThoughTheMetaRangeDiesWhileSealing", edits: []edit{
-			{"cluster/epoch/holder.go", "_ = h.open(ctx, e, nil)", ""},
+			{"cluster/epoch/tracker.go", "_ = h.open(ctx, e, nil)", ""},
 		}},
 		{name: "epochs: ignoring a neighbour's later epoch", scenario: "TestLeaderThatMissesTheEndOfASmallEpochStopsGoingByEchoes", edits: []edit{
 			{"cluster/epoch.EchoSuffices", " || h.behind()", ""},

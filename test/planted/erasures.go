@@ -13,6 +13,9 @@ func init() {
 		{name: "erasure: a client does not tell a lost node what it has missed", unit: "TestLostNodeThatRunsOnGivesNoErasedData", unitIn: "cluster/node", edits: []edit{
 			{"kv/route.hearOfErasures", "r.cfg.Self == 0", "false"},
 		}},
+		{name: "erasure: a span is unchanged though its keys have been erased", scenario: "TestUnchangedDatesAnErasureAtEveryStage", edits: []edit{
+			{"kv/replica.falsifies", "er.hides() &&", "false &&"},
+		}},
 		{name: "erasure: a page does not say what it has left out", scenario: hides, edits: []edit{
 			{"kv/replica.pageResponse", "Erased: erased,", ""},
 		}},
@@ -33,16 +36,16 @@ func init() {
 			{"kv/replica.readAsOf", "r.order.AsMember(&q.Wait)", ""}, // a second guard
 		}},
 		{name: "erasure: a reverted node goes by its old list", scenario: "TestFirstErasureHoldsAfterARevertThatIsCutOff", edits: []edit{
-			{"kv/store.newLife", "s.shared.ErasureDoubt.Raise()", ""},
+			{"kv/store.newIncarnation", "s.shared.StaleErasures.Raise()", ""},
 		}},
 		{name: "erasure: a reverted meta leader answers its own report", scenario: "TestFirstErasureHoldsAfterTheMetaLeaderIsReverted", edits: []edit{
-			{"kv/store.newLife", "s.statusSnapshot.Store(", "_ = ("},
+			{"kv/store.newIncarnation", "s.statusSnapshot.Store(", "_ = ("},
 		}},
 		{name: "erasure: the Raft log is not scrubbed", scenario: purges, edits: []edit{
 			{"kv/store.scrubFiles", "s.scrubLog,", ""},
 		}},
 		{name: "erasure: other ranges' indexes are not scrubbed", scenario: purges, edits: []edit{
-			{"kv/store.scrubFiles", "s.scrubIndexes,", ""},
+			{"kv/store.scrubFiles", "s.scrubChangeIndexes,", ""},
 		}},
 		{name: "erasure: the tables are not scrubbed", scenario: purges, edits: []edit{
 			{"kv/store.scrubFiles", "s.scrubEngine,", ""},

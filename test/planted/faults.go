@@ -108,6 +108,9 @@ var faults = []fault{
 	{name: "a current read passes a prepared transaction", edits: []edit{
 		{"kv/replica.readCurrent", "r.lockTable().Below(&q.Guard, math.MaxInt64); l != nil", "r.lockTable().Below(&q.Guard, math.MinInt64); l != nil"},
 	}},
+	{name: "a get passes a lock that was there before it", edits: []edit{
+		{"kv/concurrency.Precedes", "l.Stamp > g.metAt", "l.Stamp > 0"},
+	}},
 	{name: "a current read picks its timestamp before waiting", scenario: "TestCurrentReadSeesTheTransactionThatItWaitedFor", edits: []edit{
 		{"kv/replica.readCurrent", "return r.read(q, at, true)", "return r.read(q, min(at, q.Age), q.Age >= at)"},
 	}},

@@ -43,7 +43,7 @@ func init() {
 			{"kv/replica/write_set.go", "r.Changes.writers.noteUnattributed(s.at)", ""},
 		}},
 		{name: "fences: a write from before a restart does not", edits: []edit{
-			{"kv/replica/index.go", "writers{unattributed: s.applied.LastWrite}", "writers{}"},
+			{"kv/replica/change_index.go", "writers{unattributed: s.applied.LastWrite}", "writers{}"},
 		}},
 		{name: "fences: what the plan found does not", edits: []edit{
 			{replica, "case keys.Meet(p.Spare.Concerned, p.Lock.Spans):", "case keys.Meet(nil, nil):"},

@@ -14,7 +14,7 @@ func init() {
 		{name: "fix: a row that has come to stay is not retracted", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix/work.go", "if !done[string(k.Key)] && !shared(k) {", "if false {"},
 		}},
-		{name: "fix: a broken group keeps the puts that no longer go", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
+		{name: "fix: a broken component keeps the puts that no longer go", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.replan", "if w.Since == 0 {", "if w.Since >= 0 {"},
 		}},
 		{name: "fix: a balance keeps the number that was first read", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{

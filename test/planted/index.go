@@ -1,7 +1,7 @@
 package main
 
 func init() {
-	const indexFile = "storage/mvcc/index.go"
+	const indexFile = "storage/mvcc/change_index.go"
 	faults = append(faults, []fault{
 		{name: "the index forgets that a crash lost its tail", edits: []edit{
 			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record == nil { x.resumed = max(x.whole, lastWrite) }"},
@@ -10,10 +10,10 @@ func init() {
 			{indexFile, "x.resumed = max(x.whole, lastWrite)", "x.resumed = x.whole\nif record != nil { x.resumed = max(x.whole, lastWrite) }"},
 		}},
 		{name: "a snapshot's index passes over an unsettled marker", takesPeers: true, edits: []edit{
-			{"kv/replica.IndexPlanner", "upTo = min(upTo, m.At-1)", "_ = m"},
+			{"kv/replica.ChangeIndexPlanner", "upTo = min(upTo, m.At-1)", "_ = m"},
 		}},
 		{name: "a snapshot's index keeps the chunks of the replica that it replaces", takesPeers: true, edits: []edit{
-			{"storage/mvcc.StoreIndex", "b.DropIndex(in.rangeID)", ""},
+			{"storage/mvcc.StoreChangeIndex", "b.DropChangeIndex(in.rangeID)", ""},
 		}},
 		{name: "two workers settle the same keys", takesPeers: true, edits: []edit{
 			{"kv/store/maintenance.go", "return o.span != nil && keys.Overlap(o.span, r.Range().Span)", "return false"},

@@ -2,7 +2,7 @@ package main
 
 func init() {
 	const (
-		chains, rewinds, split = "storage/mvcc/index_chains.go", "storage/mvcc/index_rewinds.go", "storage/mvcc/index_split.go"
+		chains, rewinds, split = "storage/mvcc/change_index_chains.go", "storage/mvcc/change_index_rewinds.go", "storage/mvcc/change_index_split.go"
 		folded, ledger         = "cluster/repair/folded.go", "cluster/repair/ledger.go"
 	)
 	faults = append(faults,
@@ -19,8 +19,8 @@ func init() {
 		inPlan("a new record is shown though erased", "TestAnErasedNewRecordIsInNoSummary", "storage/query/new_records.go", " && len(c.Erased) == 0", ""),
 		inPlan("a new record is not counted as deleted", "TestNewRecordsCountAsTheirVersionsDo", "storage/query/new_records.go", "t.Deleted+1", "t.Deleted"),
 		inPlan("every new record is chosen", "TestNewRecordsCountAsTheirVersionsDo", "storage/query/new_records.go", "w.Role != chain.Leaves || ", ""),
-		inRule("settling from the index names no switched writes", "storage/mvcc/index_settle.go", "settled.Switched = switched", "_ = switched"),
-		inRule("a rewind's versions are listed again with the next one's", "storage/mvcc/index_settle.go", "if s.At <= p.after {", "if false {"),
+		inRule("settling from the index names no switched writes", "storage/mvcc/change_index_settle.go", "settled.Switched = switched", "_ = switched"),
+		inRule("a rewind's versions are listed again with the next one's", "storage/mvcc/change_index_settle.go", "if s.At <= p.after {", "if false {"),
 		inPlan("folded adds ignore the exceptions", "TestFoldedAddsBecomeNoNodesUnlessTheyAreKept", folded, "if !exceptions.has(s.node) {", "if true {"),
 		inPlan("a put does not build on folded adds", "TestALatePutKeepsFoldedAdds", ledger, "(l.put || l.fragile())", "l.fragile()"),
 		inPlan("folded adds may overflow", "TestALateAddThatWouldOverflowKeepsFoldedAdds", ledger, "(l.put || l.fragile())", "l.put"),

@@ -3,7 +3,7 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "kill: a run record is ignored", scenario: "TestKillsBesideADeadNode", edits: []edit{
-			{"kv/store.takeRunTokens", "if last != nil {", "if false {"},
+			{"kv/store.takeRunRecordTokens", "if last != nil {", "if false {"},
 		}},
 		{name: "kill: the log's length is not checked", scenario: "TestRunRecordBesideAnOlderDisk", edits: []edit{
 			{"kv/store.olderThan", "uint64(s.log.Appended()) < record.GetLogLength() || ", ""},
@@ -15,17 +15,17 @@ func init() {
 			{"cluster/node.keeperHealth", " && !m.couldForgetSeal()", ""},
 		}},
 		{name: "kill: an older engine's tombstone leaves the token", scenario: "TestOlderEngineWithATombstoneGetsNoToken", edits: []edit{
-			{"kv/store/store.go", "s.shared.Tokens.Void(id)", ""},
+			{"kv/store/store.go", "s.shared.RestartTokens.Void(id)", ""},
 		}},
 		{name: "kill: dates are confirmed beside an older cluster file", scenario: "TestOlderClusterFileHidesNoDoubt", edits: []edit{
 			{"cluster/node.loadConfirmed", " && d.To <= m.saved.Load().Edition.GetAt()", ""},
 		}},
 		{name: "kill: nobody need vouch", scenario: "TestRunRecordOfANodeThatHasRunElsewhere", edits: []edit{
-			{"replication/consensus.vouchedBy", " || a.previous != token.Life", ""},
-			{"replication/consensus.vouchedBy", "a.previousTurn > token.Turn", "token.Life == 0"},
+			{"replication/consensus.vouchedBy", " || a.previous != token.Incarnation", ""},
+			{"replication/consensus.vouchedBy", "a.previousTurn > token.Turn", "token.Incarnation == 0"},
 		}},
 		{name: "kill: an older engine keeps its token", scenario: "TestRunRecordBesideAnOlderEngine", takesPeers: true, edits: []edit{
-			{"kv/replica.start", "token = consensus.Token{}", ""},
+			{"kv/replica.start", "token = consensus.RestartToken{}", ""},
 		}},
 		{name: "kill: a removed replica stays listed", scenario: "TestRunRecordDoesNotReviveARemovedReplica", edits: []edit{
 			{"kv/store.strikeFromRunRecord", "run.list(nil, &pb.StoppedReplica{Range: r.Range().Id})", ""},
@@ -33,7 +33,7 @@ func init() {
 		{name: "kill: a replica below its floor is listed", scenario: "TestNoRunRecordBelowTheFloor", edits: []edit{
 			{"replication/consensus.Vouchers", " && g.deservesToken()", ""},
 		}},
-		{name: "kill: a token before the recalled term is logged", unit: "TestLogHasTheRecalledTermOnceThereIsAToken", edits: []edit{
+		{name: "kill: a token before the term from its resync is logged", unit: "TestLogHasTheResyncedTermOnceThereIsAToken", edits: []edit{
 			{"replication/consensus.decide", "g.raiseTerm(r.term)", ""},
 		}},
 		{name: "kill: a clean stop leaves the run record", scenario: "TestCleanStopVoidsTheRunRecord", edits: []edit{

@@ -20,5 +20,14 @@ func init() {
 		{name: "a node that the news calls dead is still sought", unit: "TestANodeInTheNewsIsNotSought", edits: []edit{
 			{"kv/route.hearNews", " && !slices.Contains(resp.Silent, leader)", ""},
 		}},
+		{name: "an unanswered try casts no doubt on a leader", unit: "TestCallsThatEndWithTheirFirstTryFindANewLeader", edits: []edit{
+			{"kv/route.awaitsProbe", " || t.doubted.Load() == node", ""},
+		}},
+		{name: "a turn in an outage asks only about its own range", unit: "TestRangeThatReturnsAloneIsFoundPromptly", edits: []edit{
+			{"kv/route.awaitTurn", "c.nameOthers(o.ranges[:min(len(o.ranges), kinds.MostOthers)])", "c.nameOthers(o.ranges[:min(0, kinds.MostOthers)])"},
+		}},
+		{name: "a follower says that it leads another range", scenario: "TestProbeIsToldOfAnotherRangesLeader", edits: []edit{
+			{"kv/store.LeadsAny", "_, leased = r.Group().Lease()", "leased = true"},
+		}},
 	}...)
 }

@@ -15,6 +15,9 @@ func init() {
 		{name: "live restore: a span delete in the backups is no change", scenario: later, edits: []edit{
 			{"cluster/backup.readLater", "p.end, p.deleted", "p.end, nil"},
 		}},
+		{name: "live restore: a write that was taken back keeps its key", scenario: storm, edits: []edit{
+			{"cluster/fix.standing", "i >= 0 && !w.Shared", "i >= 0 && false"},
+		}},
 		{name: "live restore: an idle range has no keys", scenario: storm, edits: []edit{
 			{"kv/replica.hasNothingFor", " && !c.Values", ""},
 		}},

@@ -49,6 +49,8 @@ type fault struct {
 	script bool
 	// takesPeers says that it shows only between nodes, so that no script can catch it.
 	takesPeers bool
+	// leavesHoles says that a node can notice the loss in its own log. Other faults in syncing must be caught by the checker.
+	leavesHoles bool
 	// drawn is set by sampleOf.
 	drawn bool
 }

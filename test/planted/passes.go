@@ -3,7 +3,7 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "collection trusts chunks that have been dropped", unit: "TestCollectionFollowsTheIndexOnlyWhereThatIsWhole", edits: []edit{
-			{"storage/mvcc.listable", "s.After >= v.Index.kept && ", ""},
+			{"storage/mvcc.listable", "s.After >= v.ChangeIndex.kept && ", ""},
 		}},
 		{name: "a step goes on with a merge that has passed its keys", unit: "TestSettlingLoadsTheIndexOnceAndSurvivesOtherPasses", edits: []edit{
 			{"storage/mvcc.resumePass", " && bytes.Equal(p.from, w.From)", ""},

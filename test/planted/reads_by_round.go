@@ -20,8 +20,8 @@ func init() {
 		{name: "reads by round: in a small epoch", unit: "TestGapsAreCounted", edits: []edit{
 			{"cluster/timekeep.takeResult", " || a.last.epoch.GetSmall()", ""},
 		}},
-		{name: "reads by round: a successor writes before it is covered", scenario: "TestSuccessorWritesNothingUntilTheKeepersHaveItsClock", edits: []edit{
-			{"kv/order.BeforeWrite", "r.uncovered == 0", "true"},
+		{name: "reads by round: a successor writes before it is quorum-acked", scenario: "TestSuccessorWritesNothingUntilTheKeepersHaveItsClock", edits: []edit{
+			{"kv/order.BeforeWrite", "r.unacked == 0", "true"},
 		}},
 		{name: "reads by round: of a key in flight", scenario: "TestRoundConfirmsNoReadOfAKeyInFlight", edits: []edit{
 			{"kv/replica.allowRound", "p.changes(&q.Guard)", "false"},

@@ -3,20 +3,20 @@ package main
 import "slices"
 
 const (
-	recallFile   = "replication/consensus/recall.go"
+	resyncFile   = "replication/consensus/resync.go"
 	tokensFile   = "kv/replica/restart.go"
 	lifetimeFile = "kv/store/restart.go"
 )
 
 var (
-	noRelay        = []edit{{"replication/consensus.tickRelay", "case g.Led() || !g.recall.admitted:", "case true:"}}
-	learnerIgnored = []edit{{recallFile, "if floor.before(a.last) {", "if floor.before(a.last) && !a.descriptors[0].Member(a.node).GetLearner() {"}}
+	noRelay        = []edit{{"replication/consensus.tickRelay", "case g.Led() || !g.resync.admitted:", "case true:"}}
+	learnerIgnored = []edit{{resyncFile, "if floor.before(a.last) {", "if floor.before(a.last) && !a.descriptors[0].Member(a.node).GetLearner() {"}}
 )
 
 // excusing lets a restarted replica do without the word of each node n of which a condition holds.
 func excusing(condition string) []edit {
 	return []edit{
-		{recallFile, "&& m.Node != g.env.Node", "$0 && !g.env.Excused(m.Node)"},
+		{resyncFile, "&& m.Node != g.env.Node", "$0 && !g.env.Excused(m.Node)"},
 		{"replication/consensus.Env", "\t*NodeState", "$0\nExcused func(uint32) bool"},
 		{"kv/store.newEnv", "AfterSync: st.syncWaiters.add,", "$0 Excused: s.cfg.Excused,"},
 		{"kv/store.Config", "\tLastStop *pb.CleanStop", "$0\nExcused func(uint32) bool"},
@@ -30,7 +30,7 @@ func init() {
 	faults = append(faults, []fault{
 		// Rules that Ebb once had.
 		{name: "restart: a sole voter asks nobody", unit: "TestSoleVoterWaitsForEveryNodeThatItKnowsOf", edits: []edit{
-			{recallFile, "nodes, _ = g.env.Others()", "return nil"},
+			{resyncFile, "nodes, _ = g.env.Others()", "return nil"},
 		}},
 		{name: "restart: excusing a lost voter", scenario: "TestOldDiskWhileALostNodeIsStillBeingRebuilt", edits: excusing("n.Gone()")},
 		{name: "restart: excusing a voter whose address is taken", scenario: "TestOldDiskWhileAddressesAreSwapped", edits: excusing(
@@ -40,34 +40,34 @@ func init() {
 				"for _, n := range nodes { if n.Address == joiner.Address { n.State = pb.Node_LOST; tx.PutMessage(nodeKey(n.Id), n) } }\n$0"},
 		}},
 		{name: "restart: a majority besides itself is enough", scenario: "TestOneOfFiveWaitsForAllTheOthers", edits: []edit{
-			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 3)"},
+			{resyncFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 3)"},
 		}},
-		{name: "restart: a half that comes by snapshot recalls", scenario: "TestFollowerThatMissedASplitBesideADeadNode", takesPeers: true, edits: []edit{
+		{name: "restart: a half that comes by snapshot resyncs", scenario: "TestFollowerThatMissedASplitBesideADeadNode", takesPeers: true, edits: []edit{
 			{"kv/replica.split", "c.Right.Members = r.bornNow()", ""},
 		}},
 		{name: "restart: a clean stop leaves no token", scenario: "TestCleanRestartsBesideADeadNode", edits: []edit{
 			{lifetimeFile, "s.cleanStop = stop", ""},
 		}},
 
-		// Birth and recall.
+		// Birth and resync.
 		{name: "restart: voting from an old disk", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-			{"replication/consensus.New", "member.Born == env.Leases.Life()", "true"},
+			{"replication/consensus.New", "member.Born == env.Leases.Incarnation()", "true"},
 		}},
-		{name: "restart: a birth admits every life", scenario: "TestOldDiskOfAHalf", edits: []edit{
-			{"replication/consensus.New", "member.Born == env.Leases.Life()", "member.Born != 0"},
+		{name: "restart: a birth admits every incarnation", scenario: "TestOldDiskOfAHalf", edits: []edit{
+			{"replication/consensus.New", "member.Born == env.Leases.Incarnation()", "member.Born != 0"},
 		}},
 		{name: "restart: asking only whoever is up", scenario: "TestOldDiskDoesNotVote", edits: []edit{
-			{recallFile, "len(g.unheard()) == 0)", "len(r.answers) > 0)"},
+			{resyncFile, "len(g.unheard()) == 0)", "len(r.answers) > 0)"},
 		}},
 		{name: "restart: asking half of four members", scenario: "TestOldDiskAfterAWriteThatTheOldMembersCommitted", edits: []edit{
-			{recallFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 2)"},
+			{resyncFile, "len(g.unheard()) == 0)", "len(g.unheard()) == 0 || len(r.answers) >= 2)"},
 		}},
 		{name: "restart: voting below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
 			{"replication/consensus.mayElect", " && !last.before(g.floor())", ""},
 		}},
 		{name: "restart: leaving a learner's log out of the floor", unit: "TestLearnersLogCountsTowardsTheFloor", edits: learnerIgnored},
-		{name: "restart: voting in the term of admission", unit: "TestToken", edits: []edit{
-			{"replication/consensus.mayVote", " || binding && m.Term <= g.recall.term", ""},
+		{name: "restart: voting in the term of admission", unit: "TestRestartToken", edits: []edit{
+			{"replication/consensus.mayVote", " || binding && m.Term <= g.resync.term", ""},
 		}},
 		{name: "restart: reading the log for every question", unit: "TestWaitingReplicaReadsItsLogOnce", edits: []edit{
 			{"replication/consensus.after", "err != nil || term != c.scanned.term {", "err != nil || term >= 0 {"},
@@ -83,22 +83,22 @@ func init() {
 
 		// Tokens.
 		{name: "restart: a token below the floor", scenario: "TestNoTokenBelowTheFloor", edits: []edit{
-			{"replication/consensus.deservesToken", "g.caughtUp()", "g.recall.admitted"},
+			{"replication/consensus.deservesToken", "g.caughtUp()", "g.resync.admitted"},
 		}},
 		{name: "restart: a token is good twice", scenario: "TestTokenIsGoodOnce", edits: []edit{
-			{recallFile, " || a.previous != token.Life", ""},
+			{resyncFile, " || a.previous != token.Incarnation", ""},
 		}},
 		{name: "restart: every voter may vouch", scenario: "TestOnlyTheHolderVouches", edits: []edit{
-			{recallFile, "\ttoken := g.recall.token", "$0\nfor _, a := range g.recall.answers { if token.Life != 0 && a.previous == token.Life { return true } }"},
+			{resyncFile, "\ttoken := g.resync.token", "$0\nfor _, a := range g.resync.answers { if token.Incarnation != 0 && a.previous == token.Incarnation { return true } }"},
 		}},
 		{name: "restart: a token beside older files", scenario: "TestStopRecordBesideOlderFiles", edits: []edit{
 			{lifetimeFile, "r == nil || !r.Has(then)", "r == nil"},
 		}},
-		{name: "restart: a token whatever has become of the members", unit: "TestToken", edits: []edit{
-			{recallFile, "return !votesAs(desc, holder) || !QuorumOf(desc, g.accounted)", "return false"},
+		{name: "restart: a token whatever has become of the members", unit: "TestRestartToken", edits: []edit{
+			{resyncFile, "return !votesAs(desc, holder) || !QuorumOf(desc, g.accounted)", "return false"},
 		}},
 		{name: "restart: a token after any split", unit: "TestWhichReplicasHaveTokens", takesPeers: true, edits: []edit{
-			{tokensFile, " && me.Born == t.stop.Life", ""},
+			{tokensFile, " && me.Born == t.stop.Incarnation", ""},
 		}},
 		{name: "restart: promoting a demoted member", unit: "TestDemotedMemberIsNotPromotedEvenInAHalf", takesPeers: true, edits: []edit{
 			{"kv/replica.advanceAdd", "case member.Born == 0, ", "case "},
@@ -132,20 +132,20 @@ func init() {
 
 		// Trust.
 		{name: "restart: trust ends every floor", unit: "TestTrustExcusesOnlyTheNodesThatItNames", edits: []edit{
-			{recallFile, "latest := g.vouched()", "$0 || g.env.Trust != nil"},
+			{resyncFile, "latest := g.vouched()", "$0 || g.env.Trust != nil"},
 		}},
 		{name: "restart: trust beside a holder that is cut off", scenario: "TestTrustBesideAHolderThatIsCutOff", edits: []edit{
 			{lifetimeFile, "case len(unnamed) > 0:", "case len(unnamed) < 0:"},
 			{lifetimeFile, "s.state.Trust.GetStopped(), word.GetStopped()", "$0, unnamed"}, // or else it excuses nobody
 		}},
 		{name: "two disks: any two followers commit", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
-			{"replication/consensus.bearsOut", " && a.otherLife <= other.life", ""},
+			{"replication/consensus.bearsOut", " && a.otherIncarnation <= other.incarnation", ""},
 		}},
 		{name: "two disks: a follower may speak of another node", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
 			{"replication/consensus.bearsOut", "a.otherNode == node && ", ""},
 		}},
-		{name: "two disks: a follower names no life", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
-			{"replication/consensus.nameLives", "g.env.Leases.Highest(f.peer.Node)", "0"},
+		{name: "two disks: a follower names no incarnation", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
+			{"replication/consensus.nameIncarnations", "g.env.Leases.Highest(f.peer.Node)", "0"},
 		}},
 		{name: "two disks: a change of members commits without its leader", unit: "TestWhenFollowersStandInForTheLeadersDisk", edits: []edit{
 			{"replication/consensus.syncedByFollowers", " || n.lastChange > n.applied", ""},
@@ -160,8 +160,8 @@ func init() {
 		{name: "two disks: a leader waits for its own", scenario: "TestWritesGoOnWhileTheLeadersDiskPauses", edits: []edit{
 			{"replication/consensus.syncedByFollowers", "len(voters) != 2", "len(voters) != 7"},
 		}},
-		{name: "restart: trust outlives a restart", scenario: "TestTrustIsForOneLife", edits: []edit{
-			{lifetimeFile, "case word.GetLife() != s.boot:", "case false:"},
+		{name: "restart: trust outlives a restart", scenario: "TestTrustIsForOneIncarnation", edits: []edit{
+			{lifetimeFile, "case word.GetIncarnation() != s.boot:", "case false:"},
 		}},
 
 		// Addresses.
@@ -172,7 +172,7 @@ func init() {
 		}},
 		{name: "restart: carrying on after a copy has run", scenario: "TestCopyRunsWhileTheOriginalIsPaused", edits: append([]edit{
 			{"cluster/node.claimAddress", "if self.Revision != r.revision {", "if false {"},
-		}, anyLife...)}, // the order of lives would notice too
+		}, anyIncarnation...)}, // the order of incarnations would notice too
 		{name: "restart: a range on two stand-ins", scenario: "TestTwoBootsWithoutTheirVolumes", edits: []edit{
 			{"cluster/placement.secondStandIn", "return n.StandIn && ", "return false && "},
 		}},

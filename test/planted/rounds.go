@@ -1,7 +1,7 @@
 package main
 
 func init() {
-	const nothingLogged, nothingAcknowledged = "TestNothingIsLoggedBeforeARound", "TestNothingIsAcknowledgedBeforeItIsCovered"
+	const nothingLogged, nothingAcknowledged = "TestNothingIsLoggedBeforeARound", "TestNothingIsAcknowledgedBeforeAQuorumOfKeepersHasIt"
 	faults = append(faults, []fault{
 		{name: "rounds: stamping before the round", scenario: "TestPausedMajorityStampsAboveWhatItMissed", edits: []edit{
 			{"kv/order.ServeOrdered", "ordering.round <= heard", "ordering.round <= heard+1"},
@@ -31,7 +31,7 @@ func init() {
 			{"kv/txn.checkNotSmall", "c.cfg.Rounds.Small()", "false"},
 		}},
 		{name: "rounds: acknowledging at once", scenario: nothingAcknowledged, edits: []edit{
-			{"cluster/node.inOrder", "m.rounds.Covered(at)", "true"},
+			{"cluster/node.inOrder", "m.rounds.QuorumAcked(at)", "true"},
 		}},
 		{name: "rounds: ignoring the keepers' clocks", scenario: "TestLaterWriteIsStampedLater", edits: []edit{
 			{"cluster/timekeep.takeAnswer", "r.takeClock(m)", ""},
@@ -42,20 +42,20 @@ func init() {
 		{name: "rounds: a rewind hears no round", scenario: nothingLogged, edits: []edit{
 			{"cluster/rewind/planning.go", "_, _, unheard = c.cfg.Order.Round(ctx)", ""},
 		}},
-		{name: "rounds: a rewind is done before it is covered", scenario: nothingAcknowledged, edits: []edit{
-			{"cluster/rewind/coordinator.go", "AwaitCover(c.ctx, c.job.At)", "AwaitCover(c.ctx, 0)"},
+		{name: "rounds: a rewind is done before it is quorum-acked", scenario: nothingAcknowledged, edits: []edit{
+			{"cluster/rewind/coordinator.go", "AwaitQuorumAck(c.ctx, c.job.At)", "AwaitQuorumAck(c.ctx, 0)"},
 		}},
-		{name: "rounds: a listing tells of a rewind before it is covered", scenario: "TestNobodyIsToldOfARewindBeforeItIsCovered", edits: []edit{
+		{name: "rounds: a listing tells of a rewind before it is quorum-acked", scenario: "TestNobodyIsToldOfARewindBeforeAQuorumOfKeepersHasIt", edits: []edit{
 			{"cluster/rewind.shown", "job.GetPhase() == pb.Job_RESOLVING", "false"},
 		}},
-		{name: "rounds: a group's home does not wait for cover", scenario: "TestRoundsEndAmidACrowd", edits: []edit{
+		{name: "rounds: a group's home does not wait for a quorum ack", scenario: "TestRoundsEndAmidACrowd", edits: []edit{
 			{"base/kinds.groupCommittedAt", "return at", "return 0"},
 		}},
 		{name: "rounds: a freeze hears no round", scenario: nothingLogged, edits: []edit{
 			{"cluster/freeze.add", "_, _, err := s.Order.Round(ctx)", "err := ctx.Err()"},
 		}},
-		{name: "rounds: a freeze is not covered", scenario: nothingAcknowledged, edits: []edit{
-			{"cluster/freeze.enforce", "AwaitCover(ctx, at)", "AwaitCover(ctx, 0)"},
+		{name: "rounds: a freeze is not quorum-acked", scenario: nothingAcknowledged, edits: []edit{
+			{"cluster/freeze.enforce", "AwaitQuorumAck(ctx, at)", "AwaitQuorumAck(ctx, 0)"},
 		}},
 		{name: "rounds: a read as of now needs the keepers", scenario: "TestSideWithoutKeepersReadsAndDoesNotWrite", edits: []edit{
 			{"cluster/node.instant", "err == nil && !small", "!small"}, {"cluster/node.instant", "return at, nil", "return at, err"},
@@ -78,11 +78,11 @@ func init() {
 		{name: "rounds: no spare beside a restarted keeper", unit: "TestOddNumberNeedsASpareBesideARestartedKeeper", edits: []edit{
 			{"cluster/timekeep.takeAnswer", "r.epoch.Small && m.Rejoined", "m.Rejoined"},
 		}},
-		{name: "rounds: a later life takes an offer", unit: "TestKeeperRefuses", edits: []edit{
-			{"cluster/timekeep.take", "offer.Life != life", "false"},
+		{name: "rounds: a later incarnation takes an offer", unit: "TestKeeperRefuses", edits: []edit{
+			{"cluster/timekeep.take", "offer.Incarnation != incarnation", "false"},
 		}},
-		{name: "rounds: taking an offer over the ceiling", unit: "TestKeeperRefuses", edits: []edit{
-			{"cluster/timekeep.take", " || offer.Clock > ceiling", ""},
+		{name: "rounds: taking an offer over the clock bound", unit: "TestKeeperRefuses", edits: []edit{
+			{"cluster/timekeep.take", " || offer.Clock > clockBound", ""},
 		}},
 		{name: "rounds: taking an offer of a sealed epoch", unit: "TestNodeThatMissedAnEpochFindsItsFloor", edits: []edit{
 			{"cluster/timekeep.take", "offer.Version < version(k.Epochs.Current())", "false"},

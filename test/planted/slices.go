@@ -27,7 +27,7 @@ func init() {
 		}},
 		inCluster("a guess at a job's record is not tested", "cluster/rewind/records.go", "tx.Replace(stored, after)", "tx.Put(stored.Key, after)"),
 
-		inCluster("the new half of a split forgets its writers", "kv/replica/index.go", "cl.writers.clone()", "writers{}"),
+		inCluster("the new half of a split forgets its writers", "kv/replica/change_index.go", "cl.writers.clone()", "writers{}"),
 		inCluster("an undo passes over a range that was rewound", "kv/replica.noteUnlisted", "cl.writers.noteUnattributed(at);", ""),
 		inSummary("a writer for which there is no room is forgotten", "\t\t\ts.noteUnattributed(at)", ""),
 		inSummary("a quiet writer is forgotten", "s.noteUnattributed(s.list[quietest].last)", ""),

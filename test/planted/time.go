@@ -39,7 +39,7 @@ func init() {
 		{name: "revert: taking a holder's word though it has lost time", scenario: "TestRestartedNodeSeesThatItsHolderHasLostTime", edits: []edit{
 			{"replication/lease/revert.go", "off := max(lost, gained)", "off := max(lost*0, gained)"},
 		}},
-		{name: "revert: using a token from a life that had lost time", scenario: "TestRestartedNodeSeesThatItHadLostTime", edits: []edit{
+		{name: "revert: using a token from an incarnation that had lost time", scenario: "TestRestartedNodeSeesThatItHadLostTime", edits: []edit{
 			{"replication/lease/revert.go", "off := max(lost, gained)", "off := max(lost, gained*0)"},
 		}},
 		{name: "revert: committing with a forgotten round", unit: "TestRevertedCoordinatorCommitsNoPieceThatItHasForgotten", edits: []edit{
@@ -55,7 +55,7 @@ func init() {
 		{name: "time: following a few wall clocks", scenario: "TestFewWrongClocksDoNotMoveTime", edits: []edit{
 			{"base/hlc/walls.go", "majority := w.Asked/2 + 1", "majority := w.Asked/4 + 1"},
 		}},
-		{name: "time: going on from the ceiling after a full stop", scenario: "TestOneRangeReturnsFromAFullStop", edits: []edit{
+		{name: "time: going on from the clock bound after a full stop", scenario: "TestOneRangeReturnsFromAFullStop", edits: []edit{
 			{"replication/lease/lease.go", "if t.clock.IsSet() {", "if true {"},
 		}},
 		{name: "time: setting the clock by a late message", scenario: "TestLateHeartbeatDoesNotSetTheClock", edits: []edit{
@@ -79,8 +79,8 @@ func init() {
 		{name: "time: taking a step for a slow answer", scenario: "TestTwoStepsAtOnceStepOnce", edits: []edit{
 			{"cluster/node/clock.go", "(m.rt.Mono() - asked).Microseconds()", "int64(asked) | 1<<62"},
 		}},
-		{name: "time: passing the ceiling by the wall clock", scenario: "TestQuickRestartWithAWrongClock", edits: []edit{
-			{"kv/store.passCeiling", "clock.Read() < ceiling &&", "s.rt.Wall().UnixMicro() < ceiling &&"},
+		{name: "time: passing the clock bound by the wall clock", scenario: "TestQuickRestartWithAWrongClock", edits: []edit{
+			{"kv/store.passClockBound", "clock.Read() < clockBound &&", "s.rt.Wall().UnixMicro() < clockBound &&"},
 		}},
 		{name: "time: jumping to a restarted neighbour's bound", edits: []edit{
 			{"replication/lease/lease.go", "if p.given.bound > t.clock.Now() &&", "if false &&"},

@@ -17,6 +17,9 @@ func init() {
 		{name: "credits never run out", unit: "TestFleetWithLittleRoomRecovers", unitIn: "harness/sim", edits: []edit{
 			{"transport/credit.Open", "ungranted < writes", "writes > 0"},
 		}},
+		{name: "a lack of CPU passes for a full network", unit: "TestAMarkThatWaitsForTheProcessShowsNoQueue", edits: []edit{
+			{"transport.takeMark", "late > 0", "false"},
+		}},
 		{name: "a grant is sent only with an answer", unit: "TestCallsShareAWriteWhileEarlierOnesAreOverdue", edits: []edit{
 			{"transport.markWrite", "f.window.Due(at)", "false"},
 		}},

@@ -58,9 +58,63 @@ class TransactTest(unittest.TestCase):
 
         self.assertEqual((db.transact(total), seen), (10, [10, 7]))
 
+    def test_a_function_never_sees_half_of_a_deletion_that_has_been_collected(self) -> None:
+        db, get_many = self.open(), Ebb.get_many
+        db.txn({"then": [{"put": "half/c", "value": "1"}, {"put": "half/d", "value": "1"}]})
+
+        def collected(db: Ebb, keys: list[bytes]) -> schema.GetManyResult:
+            got = get_many(db, keys)
+            for version in got["versions"]:
+                version["at"] = version["at"] if version["exists"] else "0"
+            return got
+
+        def both(tx: Transaction) -> tuple[bytes | None, bytes | None]:
+            if first := tx.get("half/c"):
+                db.txn({"then": [{"delete": "half/c"}, {"delete": "half/d"}]})
+            return first, tx.get("half/d")
+
+        with mock.patch.object(Ebb, "get_many", collected):
+            self.assertEqual(db.transact(both), (None, None))
+
+    def test_a_function_never_sees_half_of_a_transfer_from_before_its_first_reads_time(self) -> None:
+        db, get_many = self.open(), Ebb.get_many
+        db.txn({"then": [{"put": f"half/{key}", "value": "1"} for key in "efg"]})
+
+        def first_is_ahead(db: Ebb, keys: list[bytes]) -> schema.GetManyResult:
+            got = get_many(db, keys)
+            got["as_of"] = str(int(got["as_of"]) + 600_000_000 * (keys == [b"half/e"]))
+            return got
+
+        def both(tx: Transaction) -> tuple[bytes | None, bytes | None]:
+            tx.get("half/e")
+            if (second := tx.get("half/f")) == b"1":
+                db.txn({"then": [{"put": "half/f", "value": "0"}, {"put": "half/g", "value": "2"}]})
+            return second, tx.get("half/g")
+
+        with mock.patch.object(Ebb, "get_many", first_is_ahead):
+            self.assertEqual(db.transact(both), (b"0", b"2"))
+
+    def test_a_function_that_only_scans_is_current(self) -> None:
+        db, scan_all = self.open(), Ebb.scan_all
+        earlier = db.scan_all(prefix="half/scanned")
+        db.put("half/scanned", "1")
+
+        # A scan as of now may lack a write that is not acknowledged yet, though a get has shown it.
+        def lagging(db: Ebb, prefix: bytes, linearizable: bool = False) -> object:
+            return scan_all(db, prefix=prefix, linearizable=True) if linearizable else earlier
+
+        with mock.patch.object(Ebb, "scan_all", lagging):
+            self.assertEqual(db.transact(lambda tx: tx.scan("half/scanned")), [(b"half/scanned", b"1")])
+
     def test_absent_keys_and_scans_are_conditions(self) -> None:
         self.read_before_a_new_key("gone/", lambda tx: tx.get("gone/new"))
         self.read_before_a_new_key("span/", lambda tx: tx.scan("span/n"))
+
+    def test_a_scan_is_a_condition_from_the_time_that_it_was_read_at(self) -> None:
+        # Two calls may be told different times for now, the later one first.
+        timestamp = Ebb.timestamp
+        with mock.patch.object(Ebb, "timestamp", lambda db, *of: str(int(timestamp(db, *of)) + 200_000)):
+            self.read_before_a_new_key("span/ahead/", lambda tx: tx.scan("span/ahead/n"))
 
     def read_before_a_new_key(self, prefix: str, read: Callable[[Transaction], object]) -> None:
         db = self.open()

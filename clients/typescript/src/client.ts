@@ -152,6 +152,18 @@ export class Ebb {
     return this.#list("/v1/scan", query);
   }
 
+  /** Returns a scan's rows, and the time that they were read at. An `unchanged` condition must begin there. */
+  async scanAll(query: Query<"scan">): Promise<{ rows: Row[]; as_of: string }> {
+    const all = { rows: [] as Row[], as_of: "" };
+    const fetch = async (next: object): Promise<Page<Row>> => {
+      const page: Page<Row> & { as_of: string } = await this.#ask(false, get("/v1/scan", { ...query, ...next }));
+      all.as_of ||= page.as_of;
+      return page;
+    };
+    for await (const row of this.#pages(fetch)) all.rows.push(row);
+    return all;
+  }
+
   /** Yields the rows that have some values in an index's first columns, in its order. A bound is on the next column. */
   lookup(index: string, equal: readonly Scalar[] = [], query: LookupQuery = {}): AsyncGenerator<Row> {
     const bounds = BOUNDS.flatMap((name) => (query[name] === undefined ? [] : [[name, scalarText(query[name])]]));

@@ -20,6 +20,9 @@ import type { Problem, Schemas, Txn, TxnResult } from "./types.js";
 
 const LONGEST_PAUSE_MS = 200;
 
+const earlier = (a: bigint, b: bigint): bigint => (a < b ? a : b);
+const later = (a: bigint, b: bigint): bigint => (a > b ? a : b);
+
 export interface TransactOptions extends WriteOptions {
   /** Labels the writes, in place of the client's tag. */
   tag?: string;
@@ -28,8 +31,8 @@ export interface TransactOptions extends WriteOptions {
 /** Reads the present, which needs no right to history, and makes each read a condition of the commit. */
 class Attempt implements Source {
   readonly #conditions: Schemas["Condition"][] = [];
-  /** A timestamp at which all the conditions held. */
-  #heldAt = 0n;
+  /** The first and last timestamps at which all the conditions are known to have held. */
+  #held: [bigint, bigint] | undefined;
 
   constructor(
     private readonly db: Ebb,
@@ -39,24 +42,24 @@ class Attempt implements Source {
   get(names: Name[]): Promise<Values> {
     return this.#reading(async () => {
       const { as_of, versions } = await this.db.getMany(names.map((name) => bytes(keyFrom(name))));
-      this.#heldAt ||= BigInt(as_of);
       for (const version of versions) {
         this.#conditions.push({ written: bytes(keyOf(version)), at: version.exists ? version.at : "0" });
       }
-      if (versions.some((version) => BigInt(version.at) > this.#heldAt)) await this.#confirm();
+      // A time of 0 may stand for a deletion that has been collected, so it says nothing of earlier moments.
+      const readAt = BigInt(as_of);
+      await this.#fit(versions.map(({ at }) => BigInt(at) || readAt).reduce(later), readAt);
       return new Map(versions.map((version) => [nameOf(keyOf(version)), valueBytes(version)]));
     });
   }
 
   scan(prefix: Name): Promise<Values> {
     return this.#reading(async () => {
-      const [span, since] = [{ prefix: bytes(keyFrom(prefix)) }, await this.db.timestamp()];
-      const rows: Values = new Map();
-      for await (const row of this.db.scan(span)) rows.set(nameOf(keyOf(row)), valueBytes(row));
+      const span = { prefix: bytes(keyFrom(prefix)) };
+      // A run that writes nothing may never be confirmed, so its first read must be current.
+      const { rows, as_of: since } = await this.db.scanAll({ ...span, linearizable: !this.#held });
       this.#conditions.push({ unchanged: span, since });
-      if (this.#heldAt) await this.#confirm();
-      this.#heldAt ||= BigInt(since);
-      return rows;
+      await this.#fit(BigInt(since), BigInt(since));
+      return new Map(rows.map((row) => [nameOf(keyOf(row)), valueBytes(row)]));
     });
   }
 
@@ -68,9 +71,15 @@ class Attempt implements Source {
     await (once ? this.#send({ ...txn, forget_failure: true }, { idempotencyKey }) : this.#send(txn));
   }
 
-  /** Makes sure that the reads so far fit together, now that one is newer than the others. */
-  async #confirm(): Promise<void> {
-    this.#heldAt = BigInt((await this.#send({ if: this.#conditions })).at);
+  /**
+   * Takes in a read that held from one timestamp to another. If the others share none of those, it confirms them all.
+   * A get is made beneath any write that is still under way, so a later one may have an earlier timestamp.
+   */
+  async #fit(first: bigint, last: bigint): Promise<void> {
+    this.#held = this.#held ? [later(first, this.#held[0]), earlier(last, this.#held[1])] : [first, last];
+    if (this.#held[0] <= this.#held[1]) return;
+    const at = BigInt((await this.#send({ if: this.#conditions })).at);
+    this.#held = [at, at];
   }
 
   async #send(transaction: Txn, options?: WriteOptions): Promise<TxnResult> {

@@ -66,8 +66,54 @@ test("a function never sees half of a transfer", async (t) => {
   }
 });
 
+test("a function never sees half of a deletion that has been collected", async (t) => {
+  const db = open(t);
+  await db.txn({ then: ["half/c", "half/d"].map((key) => ({ put: key, value: "1" })) });
+  const getMany = db.getMany.bind(db);
+  db.getMany = async (...keys) => {
+    const got = await getMany(...keys);
+    return { ...got, versions: got.versions.map((version) => (version.exists ? version : { ...version, at: "0" })) };
+  };
+  const both = await db.transact(async (tx) => {
+    const first = await tx.get("half/c");
+    if (first) await db.txn({ then: [{ delete: "half/c" }, { delete: "half/d" }] });
+    return [first, await tx.get("half/d")];
+  });
+  assert.deepEqual(both, [undefined, undefined]);
+});
+
+test("a function never sees half of a transfer from before its first read's time", async (t) => {
+  const db = open(t);
+  await db.txn({ then: ["half/e", "half/f", "half/g"].map((key) => ({ put: key, value: "1" })) });
+  const getMany = db.getMany.bind(db);
+  db.getMany = async (...keys) => {
+    const got = await getMany(...keys);
+    return got.versions[0]?.key === "half/e" ? { ...got, as_of: `${BigInt(got.as_of) + 600_000_000n}` } : got;
+  };
+  const both = await db.transact(async (tx) => {
+    await tx.get("half/e");
+    const second = `${await tx.get("half/f")}`;
+    if (second === "1") await db.txn({ then: ["half/f", "half/g"].map((key) => ({ put: key, value: "2" })) });
+    return [second, `${await tx.get("half/g")}`];
+  });
+  assert.deepEqual(both, ["2", "2"]);
+});
+
+test("a function that only scans is current", async (t) => {
+  const db = open(t);
+  const scanAll = db.scanAll.bind(db);
+  const earlier = await scanAll({ prefix: "half/scanned" });
+  await db.put("half/scanned", "1");
+  // A scan as of now may lack a write that is not acknowledged yet, though a get has shown it.
+  db.scanAll = async (query) => (query.linearizable ? scanAll(query) : earlier);
+  assert.equal((await db.transact((tx) => tx.scan("half/scanned"))).length, 1);
+});
+
 test("absent keys and scans are conditions", async (t) => {
   const db = open(t);
+  // Two calls may be told different times for now, the later one first. So a scan's condition must go by the scan's own.
+  const timestamp = db.timestamp.bind(db);
+  db.timestamp = async (...of) => `${BigInt(await timestamp(...of)) + 200_000n}`;
   const reads = {
     "gone/": (tx: Transaction) => tx.get("gone/new"),
     "span/": async (tx: Transaction) => (await tx.scan("span/n"))[0],

@@ -23,6 +23,9 @@ import (
 const (
 	// An account saves for at most savingTime, which makes up for a sleep that has run over.
 	savingTime = 2 * time.Millisecond
+	// On a node with no idle core, work that lets requests go first may wait for all of their turn. Compaction makes up for
+	// turnSavingTime of that. Otherwise it would get little until it had no limit, and then halve the node's speed for seconds.
+	turnSavingTime = 20 * time.Millisecond
 	// A read that somebody is waiting for may use what its floor has left unused for readSavingTime. So the as-of read
 	// of a repair is over before it is paced, and an export is paced for nearly all of its length.
 	readSavingTime = 10 * time.Second
@@ -67,7 +70,7 @@ type class struct {
 	spent time.Duration
 	// claims is until when the class wants the spare time.
 	claims time.Duration
-	seats  seats
+	slots  slots
 }
 
 // New returns a budget. Nothing waits for it once ctx has ended.

@@ -87,6 +87,21 @@ func (n *node) want(what string, got, low, high float64) {
 	}
 }
 
+// crowded is a runtime on which others take a long turn whenever they may.
+type crowded struct{ *world.Process }
+
+func (c crowded) Yield() { c.Sleep(10 * time.Millisecond) }
+
+func TestCompactionGetsItsFloorOnANodeWithNoIdleCore(t *testing.T) {
+	simulate(t, func(n *node) {
+		n.Runtime = crowded{n.rt}
+		n.traffic(alwaysLate)
+		n.SetDebt(Compaction, 0.5)
+		n.work(Compaction)
+		n.want("compaction", n.used()[Compaction], 0.9*n.floor(Compaction), 1.1*n.floor(Compaction))
+	})
+}
+
 func TestWorkThatHarmsNobodyNeverPauses(t *testing.T) {
 	for name, setting := range map[string]func(*node){
 		"no requests":     func(*node) {},
@@ -228,8 +243,8 @@ func TestLongReadsGoInOrderAndShortOnesPass(t *testing.T) {
 		if !slices.IsSorted(took[:]) || took[0] > took[3]/3 {
 			t.Errorf("the reads took %v", took)
 		}
-		if s := n.classes[Scan].seats; s.taken != 0 || len(s.line) != 0 {
-			t.Errorf("the seats are left as %+v", s)
+		if s := n.classes[Scan].slots; s.taken != 0 || len(s.line) != 0 {
+			t.Errorf("the slots are left as %+v", s)
 		}
 	})
 }
@@ -240,8 +255,8 @@ func TestReadStopsPausingWhenItsTimeIsShort(t *testing.T) {
 		n.work(Compaction, Scan) // which leaves the reads no savings
 		n.used()
 		sched.Parallel(n.rt, 10, 10, func(int) { n.want("a read, s", n.read(100, 100*time.Millisecond).Seconds(), 0.1, 0.14) })
-		if s := n.classes[Scan].seats; s.taken != 0 || len(s.line) != 0 {
-			t.Errorf("the seats are left as %+v", s)
+		if s := n.classes[Scan].slots; s.taken != 0 || len(s.line) != 0 {
+			t.Errorf("the slots are left as %+v", s)
 		}
 	})
 }

@@ -57,10 +57,14 @@ var terms = [Classes]struct {
 func (c Class) String() string { return terms[c].name }
 
 func (c Class) saving() time.Duration {
-	if c == Repair || c == Scan {
+	switch c {
+	case Repair, Scan:
 		return readSavingTime
+	case Compaction:
+		return turnSavingTime
+	default:
+		return savingTime
 	}
-	return savingTime
 }
 
 func (c Class) writes() bool { return c == Batch || c == Write }

@@ -16,8 +16,8 @@ type Work struct {
 	until time.Duration
 	// resumed is when the present step began.
 	resumed time.Duration
-	// A read is long from its first Step, and then needs a seat.
-	read, seated bool
+	// A read is long from its first Step, and then needs a slot.
+	read, hasSlot bool
 }
 
 // Begin starts a job. It does not wait.
@@ -50,8 +50,8 @@ func (w *Work) Step() {
 	b := w.budget
 	b.lock()
 	b.spend(w.class, b.updated-w.resumed)
-	if w.read && !w.seated {
-		w.takeSeat()
+	if w.read && !w.hasSlot {
+		w.takeSlot()
 	}
 	for b.ctx.Err() == nil && b.updated < w.until {
 		pause := b.pause(w.class)
@@ -62,7 +62,8 @@ func (w *Work) Step() {
 		sched.Sleep(b.ctx, b.Runtime, pause)
 		b.lock()
 	}
-	pressed := b.classes[w.class].debt >= 1
+	own := &b.classes[w.class]
+	pressed := own.debt >= 1 || w.class == Compaction && own.debt > 0 && own.floor.balance > 0
 	b.mu.Unlock()
 	if !pressed {
 		b.Runtime.Yield()
@@ -86,33 +87,33 @@ func (w *Work) Resume() {
 
 // End pays for the last step. It does not wait.
 func (w *Work) End() {
-	if w == nil || w.read && !w.seated {
+	if w == nil || w.read && !w.hasSlot {
 		return
 	}
 	b := w.budget
 	b.lock()
 	defer b.mu.Unlock()
-	if b.spend(w.class, b.updated-w.resumed); w.seated {
-		s := &b.classes[w.class].seats
-		for s.taken--; len(s.line) > 0 && s.taken < b.seats(w.class); s.taken++ {
+	if b.spend(w.class, b.updated-w.resumed); w.hasSlot {
+		s := &b.classes[w.class].slots
+		for s.taken--; len(s.line) > 0 && s.taken < b.slots(w.class); s.taken++ {
 			s.line[0].Notify()
 			s.line = slices.Delete(s.line, 0, 1)
 		}
 	}
 }
 
-// seats has a class's long reads go in order, and only as many at once as there are cores to spare. Two reads that
+// slots has a class's long reads go in order, and only as many at once as there are cores to spare. Two reads that
 // each ran half of the time would now and then have both of two cores, and would both finish late.
-type seats struct {
+type slots struct {
 	taken int
 	line  []sched.Signal
 }
 
-// seats returns how many a class has. Any lateness soon leaves one. Somebody is waiting for a repair, which is as slow as its slowest
+// slots returns how many a class has. Any lateness soon leaves one. Somebody is waiting for a repair, which is as slow as its slowest
 // node. So that has all the cores for a sprint, and half of them for as long as its floor has savings. On a slow disk its reads
-// mostly wait, so while no request is late it has more seats than there are cores.
-func (b *Budget) seats(c Class) int {
-	seats, saved := int(math.Ceil(min(b.level.cores, b.Cores))), b.classes[c].floor.balance
+// mostly wait, so while no request is late it has more slots than there are cores.
+func (b *Budget) slots(c Class) int {
+	slots, saved := int(math.Ceil(min(b.level.cores, b.Cores))), b.classes[c].floor.balance
 	switch {
 	case c != Repair:
 	case b.slowDisk.Load() && b.level.cores > b.Cores:
@@ -120,16 +121,16 @@ func (b *Budget) seats(c Class) int {
 	case saved > scale(readSavingTime, b.floor(c))-scale(sprint, b.Cores):
 		return int(math.Ceil(b.Cores))
 	case saved > scale(memory, b.Cores):
-		return max(seats, int(b.Cores/2))
+		return max(slots, int(b.Cores/2))
 	}
-	return seats
+	return slots
 }
 
-// takeSeat is called with mu held, and lets go of it while it waits. A read that is out of time takes one too many.
-func (w *Work) takeSeat() {
+// takeSlot is called with mu held, and lets go of it while it waits. A read that is out of time takes one too many.
+func (w *Work) takeSlot() {
 	b := w.budget
-	s := &b.classes[w.class].seats
-	if w.seated = true; len(s.line) == 0 && s.taken < b.seats(w.class) {
+	s := &b.classes[w.class].slots
+	if w.hasSlot = true; len(s.line) == 0 && s.taken < b.slots(w.class) {
 		s.taken++
 		return
 	}

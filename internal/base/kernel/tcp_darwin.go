@@ -10,6 +10,9 @@ import (
 // RoundTrip knows no time here.
 func RoundTrip(syscall.Conn) time.Duration { return 0 }
 
+// SinceArrival knows none either.
+func SinceArrival(Socket) time.Duration { return 0 }
+
 // HungUp never knows here that the peer has closed the connection. Only a read shows that.
 func HungUp(Socket) bool { return false }
 

@@ -28,6 +28,14 @@ func RoundTrip(conn syscall.Conn) time.Duration {
 	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 }
 
+// SinceArrival returns how long ago the latest bytes reached this machine, to a few milliseconds, or 0.
+func SinceArrival(s Socket) time.Duration {
+	if info, ok := tcpInfo(s); ok {
+		return time.Duration(info.Last_data_recv) * time.Millisecond
+	}
+	return 0
+}
+
 // HungUp reports whether the kernel knows that the peer has closed its side, even behind bytes that have yet to be read.
 func HungUp(s Socket) bool {
 	info, ok := tcpInfo(s)

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -57,9 +58,31 @@ func NewThread() (*Thread, error) {
 	t := &Thread{asked: asked, answered: answered, one: 1, exited: make(chan struct{})}
 	go func() {
 		defer close(t.exited)
+		defer shortenTimeSlice()()
 		t.run()
 	}()
 	return t, nil
+}
+
+// shortestTimeSlice is the least that Linux allows.
+const shortestTimeSlice = 100 * time.Microsecond
+
+// shortenTimeSlice has the calling goroutine keep its thread, which then gets a core as soon as it wakes. Otherwise, each time that the
+// disk answers, it may wait milliseconds for a busy thread's slice to end. Its share of the cores is the same. Linux before 6.12 ignores this.
+func shortenTimeSlice() (undo func()) {
+	runtime.LockOSThread()
+	attr, err := unix.SchedGetAttr(0, 0)
+	set := func(slice time.Duration) {
+		if err == nil && attr.Policy == unix.SCHED_NORMAL {
+			attr.Runtime = uint64(slice)
+			_ = unix.SchedSetAttr(0, attr, 0) // a refusal costs only time
+		}
+	}
+	set(shortestTimeSlice)
+	return func() {
+		set(0)
+		runtime.UnlockOSThread()
+	}
 }
 
 // Event returns the counter that is raised once Ended has an outcome.

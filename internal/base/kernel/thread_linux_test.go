@@ -72,3 +72,23 @@ func TestCallThatHangsHoldsNothingUp(t *testing.T) {
 		}
 	}
 }
+
+// Linux reports no time slice before 6.12, and then there is nothing to compare.
+func TestThreadHasTheShortestTimeSlice(t *testing.T) {
+	usual, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := *usual
+	if usual.Policy == unix.SCHED_NORMAL && usual.Runtime != 0 {
+		want.Runtime = uint64(shortestTimeSlice)
+	}
+	thread := newThread(t)
+	thread.Start(Call{Trap: unix.SYS_SCHED_GETATTR, A2: uintptr(unsafe.Pointer(&threadAttr)), A3: unix.SizeofSchedAttr})
+	if o := await(t, thread); o.Done != 1 || threadAttr != want {
+		t.Errorf("the thread has %+v (%+v), want %+v", threadAttr, o, want)
+	}
+}
+
+// threadAttr is on no stack.
+var threadAttr unix.SchedAttr

@@ -114,8 +114,9 @@ func Drawn(exists bool, value []byte) (n int64, ok bool) {
 
 // Write returns a write to a counter that holds a version, as it is to be carried out. Unless it is forced, it must raise the counter.
 // A put may also start a new one at 0, and an add of 0 brings a deleted one back.
+// A deleted one reads as absent, so whoever puts it, or adds under a condition that has read it, has counted from 0, and may not draw.
 // The refusal does not tell what the counter holds, since the writer may have no right to read it.
-func (c Counters) Write(w *pb.Write, held *pb.Version) (*pb.Write, error) {
+func (c Counters) Write(w *pb.Write, held *pb.Version, conditions []*pb.Condition) (*pb.Write, error) {
 	was, wasNumber := Drawn(held.Exists, held.Value)
 	deleted := Remembers(held.Exists, held.Value)
 	switch n, isNumber := Number(true, w.Value); {
@@ -124,11 +125,13 @@ func (c Counters) Write(w *pb.Write, held *pb.Version) (*pb.Write, error) {
 		return nil, refuseCounterWrite(w.Key, "it cannot be deleted")
 	case w.Kind == pb.Write_ADD && (w.Amount < 0 || w.Amount == 0 && !deleted):
 		return nil, refuseCounterWrite(w.Key, "an add to it must be above zero")
+	case w.Kind == pb.Write_ADD && w.Amount != 0 && deleted && slices.ContainsFunc(conditions, func(read *pb.Condition) bool { return Contains(OfCondition(read), w.Key) }):
+		return nil, refuseCounterWrite(w.Key, "once it has been deleted, an add of 0 must bring it back before a transaction both reads it and adds to it")
 	case w.Kind != pb.Write_PUT:
 	case !isNumber:
 		return nil, refuseCounterWrite(w.Key, "its value must be a whole number")
-	case deleted && n <= was:
-		return nil, refuseCounterWrite(w.Key, "a put must raise it past the number that it was deleted with (an add of 0 brings that back)")
+	case deleted:
+		return nil, refuseCounterWrite(w.Key, "once it has been deleted, an add of 0 must bring it back before a put")
 	case !wasNumber || n < was || n == was && held.Exists:
 		return nil, refuseCounterWrite(w.Key, "a put must raise it")
 	}

@@ -172,18 +172,18 @@ func After(exists bool, value []byte, w *pb.Write) (_ []byte, stillExists bool) 
 
 // CheckFixWork refuses a malformed request for a part of a fix.
 func CheckFixWork(w *pb.FixWork) error {
-	if len(w.GetGroups()) == 0 {
+	if len(w.GetComponents()) == 0 {
 		if err := CheckSpans(w.GetSpans()); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(w.Groups, func(g *pb.FixGroup) bool {
+	if slices.ContainsFunc(w.Components, func(g *pb.FixComponent) bool {
 		return len(g.GetWrites()) == 0 || len(g.Transactions) == 0 || !TransactionSet(g.Transactions).Valid()
 	}) {
 		return invalid("a group of the fix has no keys, or malformed ids")
-	} else if w.Query.GetChanges() != nil || w.Refresh && len(w.Groups) == 0 || (w.Refresh || w.Since != 0) && w.Stage == nil {
+	} else if w.Query.GetChanges() != nil || w.Refresh && len(w.Components) == 0 || (w.Refresh || w.Since != 0) && w.Stage == nil {
 		return invalid("a part of a fix has fields that do not go together")
-	} else if w.Query.GetFix().GetRestore() != nil && (w.Backup == nil || len(w.Groups) > 0 || !AreBackupFiles(w.Backup.Files, w.Backup.Later)) {
+	} else if w.Query.GetFix().GetRestore() != nil && (w.Backup == nil || len(w.Components) > 0 || !AreBackupFiles(w.Backup.Files, w.Backup.Later)) {
 		return invalid("a part of a restore needs its spans and its files")
 	} else if w.At <= 0 || w.Stage != nil && (w.Stage.Fix == nil || w.Query.GetFix().GetJob() == 0) {
 		return invalid("a part of a fix needs its timestamp, and only a fix that has started can stage it")

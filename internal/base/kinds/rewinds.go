@@ -27,6 +27,7 @@ func init() {
 		Check: func(req *pb.Request) error { return keys.CheckGetLeftKeys(req.GetGetLeftKeys()) },
 	})
 	define[pb.Request_CountSlice](Kind{Sender: NodesOnly, Service: Member, Effect: noEffect, Check: checkCountSlice, Duration: always(Long)})
+	define[pb.Request_UseCache](Kind{Sender: NodesOnly, Service: Member, Effect: noEffect, Check: checkUseCache, Duration: always(Long)})
 	define[pb.Request_Stage](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkStage,
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetStage().GetSpans() },
@@ -59,6 +60,11 @@ func checkCountSlice(req *pb.Request) error {
 	c := req.GetCountSlice()
 	isMalformed := func(s *pb.CountSlice_Source) bool { return !isSet(s.GetSpans()...) }
 	return require(req, c.GetAfter() < c.GetUpTo() && c.UpTo <= c.At && len(c.Wanted) == len(c.WantedTimes) && !slices.ContainsFunc(c.Sources, isMalformed))
+}
+
+func checkUseCache(req *pb.Request) error {
+	c := req.GetUseCache()
+	return require(req, c != nil && (c.Put == nil || c.Put.Span != nil && isSet(c.Put.Span)) && (c.Slice == 0 || len(c.Wanted) == len(c.WantedTimes)))
 }
 
 func checkStage(req *pb.Request) error {

@@ -929,7 +929,9 @@ type PinRecord struct {
 	// The paced time that must also pass before the pin expires.
 	Due int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
 	// Policy.skipped as of when its expiry was set.
-	Skipped       int64 `protobuf:"varint,3,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	Skipped int64 `protobuf:"varint,3,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	// The owner's grants of history that met the pin when it was last put. Its other keys are those that the cluster added.
+	Granted       []*Span `protobuf:"bytes,4,rep,name=granted,proto3" json:"granted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +985,13 @@ func (x *PinRecord) GetSkipped() int64 {
 		return x.Skipped
 	}
 	return 0
+}
+
+func (x *PinRecord) GetGranted() []*Span {
+	if x != nil {
+		return x.Granted
+	}
+	return nil
 }
 
 // Identity is the file that makes a data folder one node of one cluster.
@@ -1703,11 +1712,12 @@ const file_control_proto_rawDesc = "" +
 	"\ttest_link\x18\x04 \x01(\v2\x18.ebb.v1.Control.TestLinkR\btestLink\x12/\n" +
 	"\vlater_users\x18\x05 \x01(\v2\x0e.ebb.v1.UpdateR\n" +
 	"laterUsers\x12,\n" +
-	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\"V\n" +
+	"\x06keeper\x18\x82\x01 \x01(\v2\x13.ebb.v1.KeeperStateR\x06keeper\"~\n" +
 	"\tPinRecord\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x03R\x03due\x12\x18\n" +
-	"\askipped\x18\x03 \x01(\x03R\askipped\"N\n" +
+	"\askipped\x18\x03 \x01(\x03R\askipped\x12&\n" +
+	"\agranted\x18\x04 \x03(\v2\f.ebb.v1.SpanR\agranted\"N\n" +
 	"\bIdentity\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -1775,7 +1785,8 @@ var file_control_proto_goTypes = []any{
 	(*ShareEpoch)(nil),           // 33: ebb.v1.ShareEpoch
 	(*KeeperState)(nil),          // 34: ebb.v1.KeeperState
 	(*Pin)(nil),                  // 35: ebb.v1.Pin
-	(*User)(nil),                 // 36: ebb.v1.User
+	(*Span)(nil),                 // 36: ebb.v1.Span
+	(*User)(nil),                 // 37: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
 	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
@@ -1813,23 +1824,24 @@ var file_control_proto_depIdxs = []int32{
 	5,  // 32: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
 	34, // 33: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
 	35, // 34: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	4,  // 35: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	26, // 36: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	21, // 37: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	36, // 38: ebb.v1.Known.users:type_name -> ebb.v1.User
-	25, // 39: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	28, // 40: ebb.v1.Known.erased:type_name -> ebb.v1.ErasedKeys
-	25, // 41: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	21, // 42: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	25, // 43: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 44: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
-	15, // 45: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
-	4,  // 46: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 35: ebb.v1.PinRecord.granted:type_name -> ebb.v1.Span
+	4,  // 36: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	26, // 37: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	21, // 38: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	37, // 39: ebb.v1.Known.users:type_name -> ebb.v1.User
+	25, // 40: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	28, // 41: ebb.v1.Known.erased:type_name -> ebb.v1.ErasedKeys
+	25, // 42: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	21, // 43: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	25, // 44: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	15, // 45: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	15, // 46: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 47: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -420,6 +420,8 @@ func (m *PinRecord) decode(data []byte, borrow bool) error {
 			m.Due = int64(d.varint())
 		case 3:
 			m.Skipped = int64(d.varint())
+		case 4:
+			d.check(appendNew(&m.Granted).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -153,7 +153,7 @@ const (
 	Condition_WRITTEN_AT Condition_Target = 0
 	// Compares the key's value with value. False if the key is absent.
 	Condition_VALUE Condition_Target = 1
-	// Holds if no key in key..end has a version, deletions included, after at. Ignores comparison.
+	// Holds if no key in key..end has been written, deleted, rewound or erased after at. Ignores comparison.
 	Condition_UNCHANGED_SINCE Condition_Target = 2
 	// Compares the key's number (0 if it is absent) with number. If the value is no number, the
 	// transaction fails with INVALID, unless another of its conditions is false.
@@ -483,11 +483,11 @@ type Member struct {
 	// The range's generation when the replica was added. A node that leaves and returns is a new member.
 	Since   uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
 	Learner bool   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`
-	// The life of the node that the leader knew of when it logged the split or addition that made the replica.
-	// In that life the replica can have forgotten nothing. A learner without one is never promoted.
+	// The incarnation of the node that the leader knew of when it logged the split or addition that made the replica.
+	// In that incarnation the replica can have forgotten nothing. A learner without one is never promoted.
 	Born uint64 `protobuf:"fixed64,4,opt,name=born,proto3" json:"born,omitempty"`
-	// The highest life of the node that the leader knew of when it last changed the members. No lower one counts.
-	Life          uint64 `protobuf:"fixed64,5,opt,name=life,proto3" json:"life,omitempty"`
+	// The highest incarnation of the node that the leader knew of when it last changed the members. No lower one counts.
+	Incarnation   uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,9 +550,9 @@ func (x *Member) GetBorn() uint64 {
 	return 0
 }
 
-func (x *Member) GetLife() uint64 {
+func (x *Member) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -4568,7 +4568,7 @@ type PremisesQuery struct {
 	Check []*Premise `protobuf:"bytes,1,rep,name=check,proto3" json:"check,omitempty"`
 	// The keys that those others must be about. The asker needs the right to read their history.
 	About []*Span `protobuf:"bytes,2,rep,name=about,proto3" json:"about,omitempty"`
-	// Also lists, as failed premises without a condition, the puts and deletes above a switched write that other rewinds have taken back.
+	// Also lists, as failed premises without a condition, the puts and deletes above a switched write that other rewinds have taken back, or this undo does.
 	// It needs cluster version 5.
 	Overwrites    bool `protobuf:"varint,3,opt,name=overwrites,proto3" json:"overwrites,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4730,13 +4730,13 @@ const file_data_proto_rawDesc = "" +
 	"rule.proto\x1a\x0eversions.proto\".\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"t\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x82\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x12\n" +
-	"\x04born\x18\x04 \x01(\x06R\x04born\x12\x12\n" +
-	"\x04life\x18\x05 \x01(\x06R\x04life\"\xab\x01\n" +
+	"\x04born\x18\x04 \x01(\x06R\x04born\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\"\xab\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\x04span\x18\x02 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x1e\n" +

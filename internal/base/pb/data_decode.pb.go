@@ -35,7 +35,7 @@ func (m *Member) decode(data []byte, borrow bool) error {
 		case 4:
 			m.Born = d.fixed64()
 		case 5:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -53,7 +53,7 @@ func (m *Member) CloneVT() *Member {
 	r.Since = m.Since
 	r.Learner = m.Learner
 	r.Born = m.Born
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1531,9 +1531,9 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x29
 	}
@@ -5714,7 +5714,7 @@ func (m *Member) SizeVT() (n int) {
 	if m.Born != 0 {
 		n += 9
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)

@@ -29,8 +29,8 @@ type EntryDecoder struct {
 // DecodedCommand is a command whose messages may be the decoder's.
 type DecodedCommand struct {
 	*Command
-	// Record is the encoding of its lock or its decision if that message is the decoder's. It points into the entry.
-	Record []byte
+	// Reused says that they are.
+	Reused bool
 }
 
 // largestReused is the size of the largest entry that is decoded into the decoder's messages.
@@ -67,13 +67,6 @@ func (d *EntryDecoder) Decode(entry []byte) ([]DecodedCommand, error) {
 	return decoded, nil
 }
 
-// Lock decodes the Record of an earlier command that had a lock. It is valid until Release.
-func (d *EntryDecoder) Lock(record []byte) *Lock {
-	l := d.locks.one()
-	d.lock(l, record)
-	return l
-}
-
 // Release takes the messages back, and lets go of the entries that they point into.
 func (d *EntryDecoder) Release() {
 	clear(d.decoded)
@@ -101,7 +94,7 @@ func decodeInPlace(m interface {
 // Each of the methods below reports whether the message had only the usual fields.
 
 func (d *EntryDecoder) command(data []byte) (_ DecodedCommand, ok bool) {
-	c, f := DecodedCommand{Command: d.commands.one()}, fields{rest: data}
+	c, f := DecodedCommand{Command: d.commands.one(), Reused: true}, fields{rest: data}
 	for f.next() {
 		switch f.tag {
 		case 1 << 3:
@@ -115,13 +108,11 @@ func (d *EntryDecoder) command(data []byte) (_ DecodedCommand, ok bool) {
 		case 5 << 3:
 			c.Sequence = f.number
 		case 6<<3 | bytesType:
-			c.Lock = d.locks.one()
-			f.odd, c.Record = c.Record != nil || !d.lock(c.Lock, f.bytes), f.bytes
+			f.odd = !d.lock(d.locks.field(&c.Lock), f.bytes)
 		case 7<<3 | bytesType:
 			f.odd = !d.resolve(d.resolves.field(&c.Resolve), f.bytes)
 		case 8<<3 | bytesType:
-			c.Decision = d.decisions.one()
-			f.odd, c.Record = c.Record != nil || !d.decision(c.Decision, f.bytes), f.bytes
+			f.odd = !d.decision(d.decisions.field(&c.Decision), f.bytes)
 		case 9<<3 | bytesType:
 			f.odd = !decodeID(d.ids.add(&c.Forget), f.bytes)
 		case 14<<3 | bytesType:

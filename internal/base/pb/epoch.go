@@ -23,7 +23,7 @@ func (e *Epoch) KeeperIDs() (ids []uint32) {
 
 // Restarted reports whether a keeper, which may be nil, could have come back with an old disk since its epoch was named.
 func (k *Epoch_Keeper) Restarted(now *KeeperState) bool {
-	return k != nil && k.Life != now.GetLife() && (now.GetContinues() == 0 || k.Life != now.Continues) && !now.GetTrusted()
+	return k != nil && k.Incarnation != now.GetIncarnation() && (now.GetContinues() == 0 || k.Incarnation != now.Continues) && !now.GetTrusted()
 }
 
 // Quorum returns how many keepers must answer, given whether any of those that do has restarted in the epoch.

@@ -178,20 +178,20 @@ type KeeperState struct {
 	// The number of the epoch on its disk.
 	Saved uint64 `protobuf:"varint,2,opt,name=saved,proto3" json:"saved,omitempty"`
 	// The number of its epoch if that is open, or else 0.
-	Open uint64 `protobuf:"varint,9,opt,name=open,proto3" json:"open,omitempty"`
-	Life uint64 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
-	// It can answer rounds: it knows the time, has waited out its ceiling, and its disk responds.
+	Open        uint64 `protobuf:"varint,9,opt,name=open,proto3" json:"open,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// It can answer rounds: it knows the time, has waited out its clock bound, and its disk responds.
 	Fit bool `protobuf:"varint,4,opt,name=fit,proto3" json:"fit,omitempty"`
 	// It is slow, or is stopping.
 	Unwilling bool `protobuf:"varint,5,opt,name=unwilling,proto3" json:"unwilling,omitempty"`
-	// An operator has attested in this life that its disk is the latest.
+	// An operator has attested in this incarnation that its disk is the latest.
 	Trusted bool `protobuf:"varint,6,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// Its time, and how far its wall clock is ahead of that.
 	Now   int64 `protobuf:"varint,7,opt,name=now,proto3" json:"now,omitempty"`
 	Ahead int64 `protobuf:"varint,8,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Its monotonic clock, in nanoseconds.
 	Mono int64 `protobuf:"varint,10,opt,name=mono,proto3" json:"mono,omitempty"`
-	// The life before this one, if a token has shown that the disk is as that one left it. From cluster version 5 on.
+	// The incarnation before this one, if a token has shown that the disk is as that one left it. From cluster version 5 on.
 	Continues     uint64 `protobuf:"fixed64,11,opt,name=continues,proto3" json:"continues,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -248,9 +248,9 @@ func (x *KeeperState) GetOpen() uint64 {
 	return 0
 }
 
-func (x *KeeperState) GetLife() uint64 {
+func (x *KeeperState) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -354,7 +354,7 @@ type Epoch_Keeper struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The run of its process when the epoch was named. A keeper that answers from another may have an old disk.
-	Life          uint64 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
+	Incarnation   uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,9 +396,9 @@ func (x *Epoch_Keeper) GetNode() uint32 {
 	return 0
 }
 
-func (x *Epoch_Keeper) GetLife() uint64 {
+func (x *Epoch_Keeper) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -468,17 +468,17 @@ var File_epochs_proto protoreflect.FileDescriptor
 
 const file_epochs_proto_rawDesc = "" +
 	"\n" +
-	"\fepochs.proto\x12\x06ebb.v1\"\xdf\x02\n" +
+	"\fepochs.proto\x12\x06ebb.v1\"\xed\x02\n" +
 	"\x05Epoch\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12.\n" +
 	"\akeepers\x18\x02 \x03(\v2\x14.ebb.v1.Epoch.KeeperR\akeepers\x12\x14\n" +
 	"\x05small\x18\x03 \x01(\bR\x05small\x12\x14\n" +
 	"\x05dated\x18\x04 \x01(\bR\x05dated\x12\x14\n" +
 	"\x05floor\x18\x05 \x01(\x03R\x05floor\x122\n" +
-	"\bprevious\x18\x06 \x01(\v2\x16.ebb.v1.Epoch.PreviousR\bprevious\x1a0\n" +
+	"\bprevious\x18\x06 \x01(\v2\x16.ebb.v1.Epoch.PreviousR\bprevious\x1a>\n" +
 	"\x06Keeper\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\x06R\x04life\x1af\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x1af\n" +
 	"\bPrevious\x12.\n" +
 	"\akeepers\x18\x01 \x03(\v2\x14.ebb.v1.Epoch.KeeperR\akeepers\x12\x14\n" +
 	"\x05small\x18\x02 \x01(\bR\x05small\x12\x14\n" +
@@ -486,12 +486,12 @@ const file_epochs_proto_rawDesc = "" +
 	"\n" +
 	"ShareEpoch\x12#\n" +
 	"\x05epoch\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12\x12\n" +
-	"\x04seal\x18\x02 \x01(\bR\x04seal\"\x94\x02\n" +
+	"\x04seal\x18\x02 \x01(\bR\x04seal\"\xa2\x02\n" +
 	"\vKeeperState\x12#\n" +
 	"\x05later\x18\x01 \x01(\v2\r.ebb.v1.EpochR\x05later\x12\x14\n" +
 	"\x05saved\x18\x02 \x01(\x04R\x05saved\x12\x12\n" +
-	"\x04open\x18\t \x01(\x04R\x04open\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\x12\x10\n" +
+	"\x04open\x18\t \x01(\x04R\x04open\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03fit\x18\x04 \x01(\bR\x03fit\x12\x1c\n" +
 	"\tunwilling\x18\x05 \x01(\bR\tunwilling\x12\x18\n" +
 	"\atrusted\x18\x06 \x01(\bR\atrusted\x12\x10\n" +

@@ -37,7 +37,7 @@ func (m *Epoch_Keeper) decode(data []byte, borrow bool) error {
 		case 1:
 			m.Node = uint32(d.varint())
 		case 2:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -94,7 +94,7 @@ func (m *KeeperState) decode(data []byte, borrow bool) error {
 		case 9:
 			m.Open = d.varint()
 		case 3:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 4:
 			m.Fit = d.varint() != 0
 		case 5:

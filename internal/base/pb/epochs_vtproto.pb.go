@@ -24,7 +24,7 @@ func (m *Epoch_Keeper) CloneVT() *Epoch_Keeper {
 	}
 	r := new(Epoch_Keeper)
 	r.Node = m.Node
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -115,7 +115,7 @@ func (m *KeeperState) CloneVT() *KeeperState {
 	r.Later = m.Later.CloneVT()
 	r.Saved = m.Saved
 	r.Open = m.Open
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.Fit = m.Fit
 	r.Unwilling = m.Unwilling
 	r.Trusted = m.Trusted
@@ -185,9 +185,9 @@ func (m *Epoch_Keeper) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -483,9 +483,9 @@ func (m *KeeperState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -569,7 +569,7 @@ func (m *Epoch_Keeper) SizeVT() (n int) {
 	if m.Node != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -660,7 +660,7 @@ func (m *KeeperState) SizeVT() (n int) {
 	if m.Saved != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Saved))
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.Fit {

@@ -46,7 +46,7 @@ const (
 	FixReason_PARTLY_REWOUND FixReason = 9
 	// The value, or the transaction with those that share its keys, is past a limit.
 	FixReason_TOO_LARGE FixReason = 10
-	// A draft names a key that is erased, or writes one that is left.
+	// A draft names an erased key or scanned one before its erasure, or it writes a key that is left.
 	FixReason_ERASED_KEY FixReason = 11
 	FixReason_LEFT_KEY   FixReason = 12
 	// Something held it while the fix was planned, and no longer did at the commit.

@@ -306,13 +306,13 @@ type FixWork struct {
 	// What the pieces have in common, and who writes. A preview has neither.
 	Stage *Stage `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	User  string `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	// The part is some keys of one range, or else some groups.
-	Spans  []*Span     `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
-	Groups []*FixGroup `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The part is some keys of one range, or else some components.
+	Spans      []*Span         `protobuf:"bytes,5,rep,name=spans,proto3" json:"spans,omitempty"`
+	Components []*FixComponent `protobuf:"bytes,6,rep,name=components,proto3" json:"components,omitempty"`
 	// If set, the spans have been planned as of this timestamp, and have changed since. changed has their keys that got a version.
 	Since   int64    `protobuf:"varint,7,opt,name=since,proto3" json:"since,omitempty"`
 	Changed [][]byte `protobuf:"bytes,8,rep,name=changed,proto3" json:"changed,omitempty"`
-	// The groups have only some of their puts. Those are staged as they are now, unless the group is no longer as it was planned.
+	// The components have only some of their puts. Those are staged as they are now, unless the component is no longer as it was planned.
 	Refresh bool `protobuf:"varint,9,opt,name=refresh,proto3" json:"refresh,omitempty"`
 	// For a restore: the files that hold the spans.
 	Backup        *FoundBackup `protobuf:"bytes,10,opt,name=backup,proto3" json:"backup,omitempty"`
@@ -385,9 +385,9 @@ func (x *FixWork) GetSpans() []*Span {
 	return nil
 }
 
-func (x *FixWork) GetGroups() []*FixGroup {
+func (x *FixWork) GetComponents() []*FixComponent {
 	if x != nil {
-		return x.Groups
+		return x.Components
 	}
 	return nil
 }
@@ -420,8 +420,8 @@ func (x *FixWork) GetBackup() *FoundBackup {
 	return nil
 }
 
-// FixGroup is transactions that can only be taken back together. The fix does that by one transaction of its own.
-type FixGroup struct {
+// FixComponent is transactions that can only be taken back together. The fix does that by one transaction of its own.
+type FixComponent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A keys.TransactionSet, and when the first of them committed.
 	Transactions []byte `protobuf:"bytes,1,opt,name=transactions,proto3" json:"transactions,omitempty"`
@@ -433,20 +433,20 @@ type FixGroup struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FixGroup) Reset() {
-	*x = FixGroup{}
+func (x *FixComponent) Reset() {
+	*x = FixComponent{}
 	mi := &file_fix_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FixGroup) String() string {
+func (x *FixComponent) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FixGroup) ProtoMessage() {}
+func (*FixComponent) ProtoMessage() {}
 
-func (x *FixGroup) ProtoReflect() protoreflect.Message {
+func (x *FixComponent) ProtoReflect() protoreflect.Message {
 	mi := &file_fix_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -458,33 +458,33 @@ func (x *FixGroup) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FixGroup.ProtoReflect.Descriptor instead.
-func (*FixGroup) Descriptor() ([]byte, []int) {
+// Deprecated: Use FixComponent.ProtoReflect.Descriptor instead.
+func (*FixComponent) Descriptor() ([]byte, []int) {
 	return file_fix_work_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *FixGroup) GetTransactions() []byte {
+func (x *FixComponent) GetTransactions() []byte {
 	if x != nil {
 		return x.Transactions
 	}
 	return nil
 }
 
-func (x *FixGroup) GetFirst() int64 {
+func (x *FixComponent) GetFirst() int64 {
 	if x != nil {
 		return x.First
 	}
 	return 0
 }
 
-func (x *FixGroup) GetWrites() []byte {
+func (x *FixComponent) GetWrites() []byte {
 	if x != nil {
 		return x.Writes
 	}
 	return nil
 }
 
-func (x *FixGroup) GetCount() uint32 {
+func (x *FixComponent) GetCount() uint32 {
 	if x != nil {
 		return x.Count
 	}
@@ -501,9 +501,9 @@ type FixResult struct {
 	Exceptions []byte `protobuf:"bytes,3,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
 	// If set, the keys from here on have not been read.
 	Resume []byte `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
-	// The groups that it has staged, but for their adds, and that the coordinator must follow.
-	Groups []*FixGroup `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	// With refresh, a transaction of each group that is no longer as it was planned.
+	// The components that it has staged, but for their adds, and that the coordinator must follow.
+	Components []*FixComponent `protobuf:"bytes,5,rep,name=components,proto3" json:"components,omitempty"`
+	// With refresh, a transaction of each component that is no longer as it was planned.
 	Broken []uint64 `protobuf:"fixed64,6,rep,packed,name=broken,proto3" json:"broken,omitempty"`
 	// It encloses the keys that the fix may write, whatever happens to them.
 	Concerned *Span `protobuf:"bytes,7,opt,name=concerned,proto3" json:"concerned,omitempty"`
@@ -574,9 +574,9 @@ func (x *FixResult) GetResume() []byte {
 	return nil
 }
 
-func (x *FixResult) GetGroups() []*FixGroup {
+func (x *FixResult) GetComponents() []*FixComponent {
 	if x != nil {
-		return x.Groups
+		return x.Components
 	}
 	return nil
 }
@@ -641,32 +641,36 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x14\n" +
-	"\x05begun\x18\b \x01(\x03R\x05begun\"\xbf\x02\n" +
+	"\x05begun\x18\b \x01(\x03R\x05begun\"\xcb\x02\n" +
 	"\aFixWork\x12&\n" +
 	"\x05query\x18\x01 \x01(\v2\x10.ebb.v1.FixQueryR\x05query\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
 	"\x05stage\x18\x03 \x01(\v2\r.ebb.v1.StageR\x05stage\x12\x12\n" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12\"\n" +
-	"\x05spans\x18\x05 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12(\n" +
-	"\x06groups\x18\x06 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\x12\x14\n" +
+	"\x05spans\x18\x05 \x03(\v2\f.ebb.v1.SpanR\x05spans\x124\n" +
+	"\n" +
+	"components\x18\x06 \x03(\v2\x14.ebb.v1.FixComponentR\n" +
+	"components\x12\x14\n" +
 	"\x05since\x18\a \x01(\x03R\x05since\x12\x18\n" +
 	"\achanged\x18\b \x03(\fR\achanged\x12\x18\n" +
 	"\arefresh\x18\t \x01(\bR\arefresh\x12+\n" +
 	"\x06backup\x18\n" +
-	" \x01(\v2\x13.ebb.v1.FoundBackupR\x06backup\"r\n" +
-	"\bFixGroup\x12\"\n" +
+	" \x01(\v2\x13.ebb.v1.FoundBackupR\x06backup\"v\n" +
+	"\fFixComponent\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x16\n" +
 	"\x06writes\x18\x03 \x01(\fR\x06writes\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xd9\x02\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\"\xe5\x02\n" +
 	"\tFixResult\x12,\n" +
 	"\aaccount\x18\x01 \x01(\v2\x12.ebb.v1.FixAccountR\aaccount\x12\"\n" +
 	"\x04open\x18\x02 \x03(\v2\x0e.ebb.v1.FixKeyR\x04open\x12\x1e\n" +
 	"\n" +
 	"exceptions\x18\x03 \x01(\fR\n" +
 	"exceptions\x12\x16\n" +
-	"\x06resume\x18\x04 \x01(\fR\x06resume\x12(\n" +
-	"\x06groups\x18\x05 \x03(\v2\x10.ebb.v1.FixGroupR\x06groups\x12\x16\n" +
+	"\x06resume\x18\x04 \x01(\fR\x06resume\x124\n" +
+	"\n" +
+	"components\x18\x05 \x03(\v2\x14.ebb.v1.FixComponentR\n" +
+	"components\x12\x16\n" +
 	"\x06broken\x18\x06 \x03(\x06R\x06broken\x12*\n" +
 	"\tconcerned\x18\a \x01(\v2\f.ebb.v1.SpanR\tconcerned\x12 \n" +
 	"\vunconcerned\x18\b \x03(\fR\vunconcerned\x12\x18\n" +
@@ -692,7 +696,7 @@ var file_fix_work_proto_goTypes = []any{
 	(*PutDraft)(nil),     // 2: ebb.v1.PutDraft
 	(*StoredDraft)(nil),  // 3: ebb.v1.StoredDraft
 	(*FixWork)(nil),      // 4: ebb.v1.FixWork
-	(*FixGroup)(nil),     // 5: ebb.v1.FixGroup
+	(*FixComponent)(nil), // 5: ebb.v1.FixComponent
 	(*FixResult)(nil),    // 6: ebb.v1.FixResult
 	(*Span)(nil),         // 7: ebb.v1.Span
 	(*Write)(nil),        // 8: ebb.v1.Write
@@ -713,11 +717,11 @@ var file_fix_work_proto_depIdxs = []int32{
 	10, // 6: ebb.v1.FixWork.query:type_name -> ebb.v1.FixQuery
 	11, // 7: ebb.v1.FixWork.stage:type_name -> ebb.v1.Stage
 	7,  // 8: ebb.v1.FixWork.spans:type_name -> ebb.v1.Span
-	5,  // 9: ebb.v1.FixWork.groups:type_name -> ebb.v1.FixGroup
+	5,  // 9: ebb.v1.FixWork.components:type_name -> ebb.v1.FixComponent
 	12, // 10: ebb.v1.FixWork.backup:type_name -> ebb.v1.FoundBackup
 	13, // 11: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
 	14, // 12: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
-	5,  // 13: ebb.v1.FixResult.groups:type_name -> ebb.v1.FixGroup
+	5,  // 13: ebb.v1.FixResult.components:type_name -> ebb.v1.FixComponent
 	7,  // 14: ebb.v1.FixResult.concerned:type_name -> ebb.v1.Span
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type

@@ -102,7 +102,7 @@ func (m *FixWork) decode(data []byte, borrow bool) error {
 		case 5:
 			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
 		case 6:
-			d.check(appendNew(&m.Groups).decode(d.delimited(), borrow))
+			d.check(appendNew(&m.Components).decode(d.delimited(), borrow))
 		case 7:
 			m.Since = int64(d.varint())
 		case 8:
@@ -118,9 +118,9 @@ func (m *FixWork) decode(data []byte, borrow bool) error {
 	return d.err
 }
 
-func (m *FixGroup) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
-func (m *FixGroup) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
-func (m *FixGroup) decode(data []byte, borrow bool) error {
+func (m *FixComponent) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixComponent) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixComponent) decode(data []byte, borrow bool) error {
 	d := decoder{data: data, borrow: borrow}
 	for d.next() {
 		switch d.field {
@@ -154,7 +154,7 @@ func (m *FixResult) decode(data []byte, borrow bool) error {
 		case 4:
 			m.Resume = d.bytes()
 		case 5:
-			d.check(appendNew(&m.Groups).decode(d.delimited(), borrow))
+			d.check(appendNew(&m.Components).decode(d.delimited(), borrow))
 		case 6:
 			for end := unpack(&d, wireFixed64, &m.Broken); d.before(end); {
 				m.Broken = append(m.Broken, d.fixed64())

@@ -152,12 +152,12 @@ func (m *FixWork) CloneVT() *FixWork {
 		}
 		r.Spans = tmpContainer
 	}
-	if rhs := m.Groups; rhs != nil {
-		tmpContainer := make([]*FixGroup, len(rhs))
+	if rhs := m.Components; rhs != nil {
+		tmpContainer := make([]*FixComponent, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Groups = tmpContainer
+		r.Components = tmpContainer
 	}
 	if rhs := m.Changed; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -179,11 +179,11 @@ func (m *FixWork) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FixGroup) CloneVT() *FixGroup {
+func (m *FixComponent) CloneVT() *FixComponent {
 	if m == nil {
-		return (*FixGroup)(nil)
+		return (*FixComponent)(nil)
 	}
-	r := new(FixGroup)
+	r := new(FixComponent)
 	r.First = m.First
 	r.Count = m.Count
 	if rhs := m.Transactions; rhs != nil {
@@ -203,7 +203,7 @@ func (m *FixGroup) CloneVT() *FixGroup {
 	return r
 }
 
-func (m *FixGroup) CloneMessageVT() proto.Message {
+func (m *FixComponent) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -231,12 +231,12 @@ func (m *FixResult) CloneVT() *FixResult {
 		copy(tmpBytes, rhs)
 		r.Resume = tmpBytes
 	}
-	if rhs := m.Groups; rhs != nil {
-		tmpContainer := make([]*FixGroup, len(rhs))
+	if rhs := m.Components; rhs != nil {
+		tmpContainer := make([]*FixComponent, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Groups = tmpContainer
+		r.Components = tmpContainer
 	}
 	if rhs := m.Broken; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -594,9 +594,9 @@ func (m *FixWork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if len(m.Groups) > 0 {
-		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Components) > 0 {
+		for iNdEx := len(m.Components) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Components[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -653,7 +653,7 @@ func (m *FixWork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FixGroup) MarshalVT() (dAtA []byte, err error) {
+func (m *FixComponent) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -666,12 +666,12 @@ func (m *FixGroup) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FixGroup) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FixComponent) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FixGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FixComponent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -790,9 +790,9 @@ func (m *FixResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if len(m.Groups) > 0 {
-		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Groups[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Components) > 0 {
+		for iNdEx := len(m.Components) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Components[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -972,8 +972,8 @@ func (m *FixWork) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Groups) > 0 {
-		for _, e := range m.Groups {
+	if len(m.Components) > 0 {
+		for _, e := range m.Components {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -998,7 +998,7 @@ func (m *FixWork) SizeVT() (n int) {
 	return n
 }
 
-func (m *FixGroup) SizeVT() (n int) {
+func (m *FixComponent) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1046,8 +1046,8 @@ func (m *FixResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Groups) > 0 {
-		for _, e := range m.Groups {
+	if len(m.Components) > 0 {
+		for _, e := range m.Components {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}

@@ -11,14 +11,18 @@ type Gate uint32
 // The gates of cluster version 6. Each says what a node of release 0.5.0 would get wrong.
 const (
 	// GateAbridged is for the notes in the index of changes, which it would misread, and for the fields by which a query reads less:
-	// ChainsQuery.abridged, Rule.suspects and the estimates.
+	// ChainsQuery.abridged, Rule.suspects, UseCache and the estimates.
 	GateAbridged Gate = Version6
 	// GateCounters is declared counters. It would drop the setting, accept a write that lowers one, and set them back in a repair.
 	GateCounters Gate = Version6
+	// GateOtherRanges is for FindLeader.others, which it would refuse.
+	GateOtherRanges Gate = Version6
 	// GateChecks: it would answer a check's query with plain versions, in which the check would find no break.
 	GateChecks Gate = Version6
 	// GateIndexes: it would drop their declarations from the settings, and keep no postings up to date.
 	GateIndexes Gate = Version6
+	// GateTogether: it would drop Settings.together, and split ranges anywhere.
+	GateTogether Gate = Version6
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version6
 	// GateFix is for fixes. It would take one's record for a rewind's, and refuse its requests.
@@ -37,6 +41,12 @@ const (
 	GateFormTickets Gate = Version6
 	// GateBackupHistory is for ListBackupFiles and SearchBackup. It would refuse them.
 	GateBackupHistory Gate = Version6
+	// GateBackupPurge is for PurgeBackup and BackupIndex.Entry.reach. It would take a file that either has touched for damaged.
+	GateBackupPurge Gate = Version6
+	// GateIfNewest is for StartRewind.if_newest. An older node would refuse it, or start the job regardless.
+	GateIfNewest Gate = Version6
+	// GatePinGrants is for PinRecord.granted. An older node could not read such a record.
+	GatePinGrants Gate = Version6
 	// GateGateway is for Request.token and Hello.who. It would refuse them.
 	GateGateway Gate = Version6
 )

@@ -87,10 +87,10 @@ const (
 	RoundMessage_NONE RoundMessage_Refusal = 0
 	// The keeper knows a later epoch.
 	RoundMessage_SEALED RoundMessage_Refusal = 1
-	// The offer was meant for another life of the keeper.
-	RoundMessage_OTHER_LIFE RoundMessage_Refusal = 2
+	// The offer was meant for another incarnation of the keeper.
+	RoundMessage_OTHER_INCARNATION RoundMessage_Refusal = 2
 	// The keeper's disk does not yet hold a time as high as the offer, or it does not know the time.
-	RoundMessage_OVER_CEILING RoundMessage_Refusal = 3
+	RoundMessage_OVER_CLOCK_BOUND RoundMessage_Refusal = 3
 	// The epoch is dated, and the time is too far from the keeper's wall clock.
 	RoundMessage_WRONG_DATE RoundMessage_Refusal = 4
 )
@@ -100,16 +100,16 @@ var (
 	RoundMessage_Refusal_name = map[int32]string{
 		0: "NONE",
 		1: "SEALED",
-		2: "OTHER_LIFE",
-		3: "OVER_CEILING",
+		2: "OTHER_INCARNATION",
+		3: "OVER_CLOCK_BOUND",
 		4: "WRONG_DATE",
 	}
 	RoundMessage_Refusal_value = map[string]int32{
-		"NONE":         0,
-		"SEALED":       1,
-		"OTHER_LIFE":   2,
-		"OVER_CEILING": 3,
-		"WRONG_DATE":   4,
+		"NONE":              0,
+		"SEALED":            1,
+		"OTHER_INCARNATION": 2,
+		"OVER_CLOCK_BOUND":  3,
+		"WRONG_DATE":        4,
 	}
 )
 
@@ -153,16 +153,16 @@ type RoundMessage struct {
 	// The sender's clock, and its physical time. The clock of an ASK or an OFFER is the offer.
 	Clock    int64 `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	Physical int64 `protobuf:"varint,6,opt,name=physical,proto3" json:"physical,omitempty"`
-	// In an OFFER, the only life of the keeper that may take it. In an ANSWER, the keeper's present life.
-	Life uint64 `protobuf:"fixed64,7,opt,name=life,proto3" json:"life,omitempty"`
+	// In an OFFER, the only incarnation of the keeper that may take it. In an ANSWER, the keeper's present incarnation.
+	Incarnation uint64 `protobuf:"fixed64,7,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// In an OFFER, Epoch.dated.
 	Dated bool `protobuf:"varint,8,opt,name=dated,proto3" json:"dated,omitempty"`
-	// In an ANSWER, the highest offer that the keeper had taken before this one. In a RESULT, the highest of those and of covered.
+	// In an ANSWER, the highest offer that the keeper had taken before this one. In a RESULT, the highest of those and of quorum_acked.
 	Highest int64 `protobuf:"varint,9,opt,name=highest,proto3" json:"highest,omitempty"`
 	// In a RESULT, the offer that a quorum of keepers has taken.
-	Covered int64                `protobuf:"varint,10,opt,name=covered,proto3" json:"covered,omitempty"`
-	Refusal RoundMessage_Refusal `protobuf:"varint,11,opt,name=refusal,proto3,enum=ebb.v1.RoundMessage_Refusal" json:"refusal,omitempty"`
-	// In an ANSWER, says that the keeper's replicas have rejoined their ranges in this life.
+	QuorumAcked int64                `protobuf:"varint,10,opt,name=quorum_acked,json=quorumAcked,proto3" json:"quorum_acked,omitempty"`
+	Refusal     RoundMessage_Refusal `protobuf:"varint,11,opt,name=refusal,proto3,enum=ebb.v1.RoundMessage_Refusal" json:"refusal,omitempty"`
+	// In an ANSWER, says that the keeper's replicas have rejoined their ranges in this incarnation.
 	Rejoined bool `protobuf:"varint,12,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
 	// In an ASK, says that a caller waits for this round alone, as `now` does. A relay of release 0.5.0 ignores it.
 	Hurried       bool `protobuf:"varint,13,opt,name=hurried,proto3" json:"hurried,omitempty"`
@@ -242,9 +242,9 @@ func (x *RoundMessage) GetPhysical() int64 {
 	return 0
 }
 
-func (x *RoundMessage) GetLife() uint64 {
+func (x *RoundMessage) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -263,9 +263,9 @@ func (x *RoundMessage) GetHighest() int64 {
 	return 0
 }
 
-func (x *RoundMessage) GetCovered() int64 {
+func (x *RoundMessage) GetQuorumAcked() int64 {
 	if x != nil {
-		return x.Covered
+		return x.QuorumAcked
 	}
 	return 0
 }
@@ -295,19 +295,19 @@ var File_keepers_proto protoreflect.FileDescriptor
 
 const file_keepers_proto_rawDesc = "" +
 	"\n" +
-	"\rkeepers.proto\x12\x06ebb.v1\x1a\fepochs.proto\"\x9b\x04\n" +
+	"\rkeepers.proto\x12\x06ebb.v1\x1a\fepochs.proto\"\xbd\x04\n" +
 	"\fRoundMessage\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.ebb.v1.RoundMessage.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12#\n" +
 	"\x05epoch\x18\x04 \x01(\v2\r.ebb.v1.EpochR\x05epoch\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x1a\n" +
-	"\bphysical\x18\x06 \x01(\x03R\bphysical\x12\x12\n" +
-	"\x04life\x18\a \x01(\x06R\x04life\x12\x14\n" +
+	"\bphysical\x18\x06 \x01(\x03R\bphysical\x12 \n" +
+	"\vincarnation\x18\a \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05dated\x18\b \x01(\bR\x05dated\x12\x18\n" +
-	"\ahighest\x18\t \x01(\x03R\ahighest\x12\x18\n" +
-	"\acovered\x18\n" +
-	" \x01(\x03R\acovered\x126\n" +
+	"\ahighest\x18\t \x01(\x03R\ahighest\x12!\n" +
+	"\fquorum_acked\x18\n" +
+	" \x01(\x03R\vquorumAcked\x126\n" +
 	"\arefusal\x18\v \x01(\x0e2\x1c.ebb.v1.RoundMessage.RefusalR\arefusal\x12\x1a\n" +
 	"\brejoined\x18\f \x01(\bR\brejoined\x12\x18\n" +
 	"\ahurried\x18\r \x01(\bR\ahurried\"<\n" +
@@ -318,14 +318,13 @@ const file_keepers_proto_rawDesc = "" +
 	"\x06RESULT\x10\x02\x12\t\n" +
 	"\x05OFFER\x10\x03\x12\n" +
 	"\n" +
-	"\x06ANSWER\x10\x04\"Q\n" +
+	"\x06ANSWER\x10\x04\"\\\n" +
 	"\aRefusal\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
-	"\x06SEALED\x10\x01\x12\x0e\n" +
-	"\n" +
-	"OTHER_LIFE\x10\x02\x12\x10\n" +
-	"\fOVER_CEILING\x10\x03\x12\x0e\n" +
+	"\x06SEALED\x10\x01\x12\x15\n" +
+	"\x11OTHER_INCARNATION\x10\x02\x12\x14\n" +
+	"\x10OVER_CLOCK_BOUND\x10\x03\x12\x0e\n" +
 	"\n" +
 	"WRONG_DATE\x10\x04B'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 

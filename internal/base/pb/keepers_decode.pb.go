@@ -22,13 +22,13 @@ func (m *RoundMessage) decode(data []byte, borrow bool) error {
 		case 6:
 			m.Physical = int64(d.varint())
 		case 7:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 8:
 			m.Dated = d.varint() != 0
 		case 9:
 			m.Highest = int64(d.varint())
 		case 10:
-			m.Covered = int64(d.varint())
+			m.QuorumAcked = int64(d.varint())
 		case 11:
 			m.Refusal = RoundMessage_Refusal(d.varint())
 		case 12:

@@ -29,10 +29,10 @@ func (m *RoundMessage) CloneVT() *RoundMessage {
 	r.Epoch = m.Epoch.CloneVT()
 	r.Clock = m.Clock
 	r.Physical = m.Physical
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.Dated = m.Dated
 	r.Highest = m.Highest
-	r.Covered = m.Covered
+	r.QuorumAcked = m.QuorumAcked
 	r.Refusal = m.Refusal
 	r.Rejoined = m.Rejoined
 	r.Hurried = m.Hurried
@@ -102,8 +102,8 @@ func (m *RoundMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.Covered != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Covered))
+	if m.QuorumAcked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumAcked))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -122,9 +122,9 @@ func (m *RoundMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x39
 	}
@@ -192,7 +192,7 @@ func (m *RoundMessage) SizeVT() (n int) {
 	if m.Physical != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Physical))
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.Dated {
@@ -201,8 +201,8 @@ func (m *RoundMessage) SizeVT() (n int) {
 	if m.Highest != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Highest))
 	}
-	if m.Covered != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Covered))
+	if m.QuorumAcked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuorumAcked))
 	}
 	if m.Refusal != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refusal))

@@ -767,11 +767,11 @@ func (x *RecoveryStep) GetBuild() uint32 {
 }
 
 type RecoveryStepResult struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Meet     *Control_Meet          `protobuf:"bytes,1,opt,name=meet,proto3" json:"meet,omitempty"`
-	Ticket   uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Life     uint64                 `protobuf:"fixed64,3,opt,name=life,proto3" json:"life,omitempty"`
-	Replicas []*ReplicaState        `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Meet        *Control_Meet          `protobuf:"bytes,1,opt,name=meet,proto3" json:"meet,omitempty"`
+	Ticket      uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Replicas    []*ReplicaState        `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Edition.at of what the node knows.
 	KnownAt int64 `protobuf:"varint,5,opt,name=known_at,json=knownAt,proto3" json:"known_at,omitempty"`
 	// When its settings, pins and erasures were read, which may be earlier.
@@ -830,9 +830,9 @@ func (x *RecoveryStepResult) GetTicket() uint64 {
 	return 0
 }
 
-func (x *RecoveryStepResult) GetLife() uint64 {
+func (x *RecoveryStepResult) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1355,11 +1355,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\arebuild\x18\x05 \x01(\v2\x0f.ebb.v1.RebuildR\arebuild\x126\n" +
 	"\frebuild_meta\x18\x06 \x01(\v2\x13.ebb.v1.RebuildMetaR\vrebuildMeta\x12\x12\n" +
 	"\x04drop\x18\a \x03(\x04R\x04drop\x12\x14\n" +
-	"\x05build\x18\b \x01(\rR\x05build\"\xe2\x02\n" +
+	"\x05build\x18\b \x01(\rR\x05build\"\xf0\x02\n" +
 	"\x12RecoveryStepResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12\x16\n" +
-	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x12\n" +
-	"\x04life\x18\x03 \x01(\x06R\x04life\x120\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x120\n" +
 	"\breplicas\x18\x04 \x03(\v2\x14.ebb.v1.ReplicaStateR\breplicas\x12\x19\n" +
 	"\bknown_at\x18\x05 \x01(\x03R\aknownAt\x12\x1a\n" +
 	"\brules_at\x18\xcf\x04 \x01(\x03R\arulesAt\x12#\n" +

@@ -222,7 +222,7 @@ func (m *RecoveryStepResult) decode(data []byte, borrow bool) error {
 		case 2:
 			m.Ticket = d.fixed64()
 		case 3:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 4:
 			d.check(appendNew(&m.Replicas).decode(d.delimited(), borrow))
 		case 5:

@@ -249,7 +249,7 @@ func (m *RecoveryStepResult) CloneVT() *RecoveryStepResult {
 	r := new(RecoveryStepResult)
 	r.Meet = m.Meet.CloneVT()
 	r.Ticket = m.Ticket
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.KnownAt = m.KnownAt
 	r.RulesAt = m.RulesAt
 	r.Known = m.Known.CloneVT()
@@ -1236,9 +1236,9 @@ func (m *RecoveryStepResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -1943,7 +1943,7 @@ func (m *RecoveryStepResult) SizeVT() (n int) {
 	if m.Ticket != 0 {
 		n += 9
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if len(m.Replicas) > 0 {

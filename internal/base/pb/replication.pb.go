@@ -78,7 +78,7 @@ type RangeMessage_Kind int32
 const (
 	RangeMessage_RAFT RangeMessage_Kind = 0
 	// A restarted replica asks what it may have forgotten, and is told.
-	RangeMessage_RECALL  RangeMessage_Kind = 1
+	RangeMessage_RESYNC  RangeMessage_Kind = 1
 	RangeMessage_WITNESS RangeMessage_Kind = 2
 	// The sender has no such replica.
 	RangeMessage_MISSING RangeMessage_Kind = 3
@@ -97,7 +97,7 @@ const (
 var (
 	RangeMessage_Kind_name = map[int32]string{
 		0: "RAFT",
-		1: "RECALL",
+		1: "RESYNC",
 		2: "WITNESS",
 		3: "MISSING",
 		4: "REMOVED",
@@ -108,7 +108,7 @@ var (
 	}
 	RangeMessage_Kind_value = map[string]int32{
 		"RAFT":     0,
-		"RECALL":   1,
+		"RESYNC":   1,
 		"WITNESS":  2,
 		"MISSING":  3,
 		"REMOVED":  4,
@@ -152,17 +152,17 @@ type Packet struct {
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	From    uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To      uint32                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
-	// The sender's life. A later one has a higher id.
+	// The sender's incarnation. A later one has a higher id.
 	Boot      uint64          `protobuf:"fixed64,4,opt,name=boot,proto3" json:"boot,omitempty"`
 	Clock     int64           `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
 	Heartbeat *Heartbeat      `protobuf:"bytes,6,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	Closed    *ClosedSet      `protobuf:"bytes,7,opt,name=closed,proto3" json:"closed,omitempty"`
 	Messages  []*RangeMessage `protobuf:"bytes,8,rep,name=messages,proto3" json:"messages,omitempty"`
-	// The number of the sender's turn, which only grows within a life, and its monotonic clock in that turn.
+	// The number of the sender's turn, which only grows within an incarnation, and its monotonic clock in that turn.
 	Turn uint64 `protobuf:"varint,9,opt,name=turn,proto3" json:"turn,omitempty"`
 	Sent int64  `protobuf:"varint,10,opt,name=sent,proto3" json:"sent,omitempty"`
-	// The latest turn that the sender has heard from one life of the addressee, and the epoch of the
-	// promise that it has in force to that life, or 0.
+	// The latest turn that the sender has heard from one incarnation of the addressee, and the epoch of the
+	// promise that it has in force to that incarnation, or 0.
 	EchoBoot uint64 `protobuf:"fixed64,11,opt,name=echo_boot,json=echoBoot,proto3" json:"echo_boot,omitempty"`
 	Echo     uint64 `protobuf:"varint,12,opt,name=echo,proto3" json:"echo,omitempty"`
 	Epoch    uint64 `protobuf:"varint,13,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -362,10 +362,10 @@ type Heartbeat struct {
 	Duration int64 `protobuf:"varint,15,opt,name=duration,proto3" json:"duration,omitempty"`
 	// The sender ails or is about to stop, so no leadership should be handed to it.
 	Reluctant bool `protobuf:"varint,40,opt,name=reluctant,proto3" json:"reluctant,omitempty"`
-	// The highest life of the peer that the sender has heard of, and whether that life has been heard lately.
+	// The highest incarnation of the peer that the sender has heard of, and whether that incarnation has been heard lately.
 	Highest     uint64 `protobuf:"fixed64,41,opt,name=highest,proto3" json:"highest,omitempty"`
 	HighestRuns bool   `protobuf:"varint,42,opt,name=highest_runs,json=highestRuns,proto3" json:"highest_runs,omitempty"`
-	// Some neighbour has taken the sender's life for the highest.
+	// Some neighbour has taken the sender's incarnation for the highest.
 	Adopted bool  `protobuf:"varint,43,opt,name=adopted,proto3" json:"adopted,omitempty"`
 	Pace    *Pace `protobuf:"bytes,44,opt,name=pace,proto3" json:"pace,omitempty"`
 	// How long the work of the sender's replicas waits in its queues, in nanoseconds.
@@ -774,21 +774,21 @@ type RangeMessage struct {
 	Support uint64 `protobuf:"varint,14,opt,name=support,proto3" json:"support,omitempty"`
 	// The applied descriptor, then any in the unapplied log.
 	Descriptors []*Range `protobuf:"bytes,15,rep,name=descriptors,proto3" json:"descriptors,omitempty"`
-	// In RECALL and WITNESS, ties the answer to one life of the replica.
+	// In RESYNC and WITNESS, ties the answer to one incarnation of the replica.
 	Nonce uint64 `protobuf:"fixed64,16,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	// In WITNESS, the life of the asker that the sender knew just before the present one, or 0.
-	PreviousLife uint64 `protobuf:"fixed64,18,opt,name=previous_life,json=previousLife,proto3" json:"previous_life,omitempty"`
-	// The last turn that the sender heard from that life.
+	// In WITNESS, the incarnation of the asker that the sender knew just before the present one, or 0.
+	PreviousIncarnation uint64 `protobuf:"fixed64,18,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
+	// The last turn that the sender heard from that incarnation.
 	PreviousTurn uint64 `protobuf:"varint,40,opt,name=previous_turn,json=previousTurn,proto3" json:"previous_turn,omitempty"`
-	// In RECALL, says that the sender has been waiting to be admitted for a while.
+	// In RESYNC, says that the sender has been waiting to be admitted for a while.
 	Stuck bool `protobuf:"varint,19,opt,name=stuck,proto3" json:"stuck,omitempty"`
-	// In an acknowledgement in a range of three voters: the life of the sender, the other follower, and the highest life of that
+	// In an acknowledgement in a range of three voters: the incarnation of the sender, the other follower, and the highest incarnation of that
 	// one which the sender knows of. With these the two can stand in for the disk of their leader.
-	Life          uint64 `protobuf:"fixed64,300,opt,name=life,proto3" json:"life,omitempty"`
-	OtherNode     uint32 `protobuf:"varint,301,opt,name=other_node,json=otherNode,proto3" json:"other_node,omitempty"`
-	OtherLife     uint64 `protobuf:"fixed64,302,opt,name=other_life,json=otherLife,proto3" json:"other_life,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation      uint64 `protobuf:"fixed64,300,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	OtherNode        uint32 `protobuf:"varint,301,opt,name=other_node,json=otherNode,proto3" json:"other_node,omitempty"`
+	OtherIncarnation uint64 `protobuf:"fixed64,302,opt,name=other_incarnation,json=otherIncarnation,proto3" json:"other_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RangeMessage) Reset() {
@@ -933,9 +933,9 @@ func (x *RangeMessage) GetNonce() uint64 {
 	return 0
 }
 
-func (x *RangeMessage) GetPreviousLife() uint64 {
+func (x *RangeMessage) GetPreviousIncarnation() uint64 {
 	if x != nil {
-		return x.PreviousLife
+		return x.PreviousIncarnation
 	}
 	return 0
 }
@@ -954,9 +954,9 @@ func (x *RangeMessage) GetStuck() bool {
 	return false
 }
 
-func (x *RangeMessage) GetLife() uint64 {
+func (x *RangeMessage) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -968,9 +968,9 @@ func (x *RangeMessage) GetOtherNode() uint32 {
 	return 0
 }
 
-func (x *RangeMessage) GetOtherLife() uint64 {
+func (x *RangeMessage) GetOtherIncarnation() uint64 {
 	if x != nil {
-		return x.OtherLife
+		return x.OtherIncarnation
 	}
 	return 0
 }
@@ -1419,7 +1419,7 @@ type Applied struct {
 	// No leader may leave the receipt of a caller's idempotency key under one of the transaction's own keys any more.
 	// Every leader also looks for a retry's receipt beside its anchor's versions.
 	ForwardsKeys bool `protobuf:"varint,182,opt,name=forwards_keys,json=forwardsKeys,proto3" json:"forwards_keys,omitempty"`
-	// Short-lived locks and decisions, which have no records of their own. From cluster version 4.
+	// Short-lived locks, which have no records of their own, and from 0.5.0 decisions too. From cluster version 4.
 	Locks         []*Lock     `protobuf:"bytes,280,rep,name=locks,proto3" json:"locks,omitempty"`
 	Decisions     []*Decision `protobuf:"bytes,281,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1733,7 +1733,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04idle\x18\x04 \x01(\bR\x04idle\x12\x0e\n" +
-	"\x02at\x18\x05 \x01(\x03R\x02at\"\xf6\x05\n" +
+	"\x02at\x18\x05 \x01(\x03R\x02at\"\xa0\x06\n" +
 	"\fRangeMessage\x12\x14\n" +
 	"\x05range\x18\x01 \x01(\x04R\x05range\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.ebb.v1.RangeMessage.KindR\x04kind\x12\x12\n" +
@@ -1752,19 +1752,18 @@ const file_replication_proto_rawDesc = "" +
 	"\acontext\x18\r \x01(\fR\acontext\x12\x18\n" +
 	"\asupport\x18\x0e \x01(\x04R\asupport\x12/\n" +
 	"\vdescriptors\x18\x0f \x03(\v2\r.ebb.v1.RangeR\vdescriptors\x12\x14\n" +
-	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\x12#\n" +
-	"\rprevious_life\x18\x12 \x01(\x06R\fpreviousLife\x12#\n" +
+	"\x05nonce\x18\x10 \x01(\x06R\x05nonce\x121\n" +
+	"\x14previous_incarnation\x18\x12 \x01(\x06R\x13previousIncarnation\x12#\n" +
 	"\rprevious_turn\x18( \x01(\x04R\fpreviousTurn\x12\x14\n" +
-	"\x05stuck\x18\x13 \x01(\bR\x05stuck\x12\x13\n" +
-	"\x04life\x18\xac\x02 \x01(\x06R\x04life\x12\x1e\n" +
+	"\x05stuck\x18\x13 \x01(\bR\x05stuck\x12!\n" +
+	"\vincarnation\x18\xac\x02 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +
-	"other_node\x18\xad\x02 \x01(\rR\totherNode\x12\x1e\n" +
-	"\n" +
-	"other_life\x18\xae\x02 \x01(\x06R\totherLife\"q\n" +
+	"other_node\x18\xad\x02 \x01(\rR\totherNode\x12,\n" +
+	"\x11other_incarnation\x18\xae\x02 \x01(\x06R\x10otherIncarnation\"q\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04RAFT\x10\x00\x12\n" +
 	"\n" +
-	"\x06RECALL\x10\x01\x12\v\n" +
+	"\x06RESYNC\x10\x01\x12\v\n" +
 	"\aWITNESS\x10\x02\x12\v\n" +
 	"\aMISSING\x10\x03\x12\v\n" +
 	"\aREMOVED\x10\x04\x12\b\n" +

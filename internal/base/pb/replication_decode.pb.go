@@ -209,17 +209,17 @@ func (m *RangeMessage) decode(data []byte, borrow bool) error {
 		case 16:
 			m.Nonce = d.fixed64()
 		case 18:
-			m.PreviousLife = d.fixed64()
+			m.PreviousIncarnation = d.fixed64()
 		case 40:
 			m.PreviousTurn = d.varint()
 		case 19:
 			m.Stuck = d.varint() != 0
 		case 300:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 301:
 			m.OtherNode = uint32(d.varint())
 		case 302:
-			m.OtherLife = d.fixed64()
+			m.OtherIncarnation = d.fixed64()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -183,12 +183,12 @@ func (m *RangeMessage) CloneVT() *RangeMessage {
 	r.RejectHint = m.RejectHint
 	r.Support = m.Support
 	r.Nonce = m.Nonce
-	r.PreviousLife = m.PreviousLife
+	r.PreviousIncarnation = m.PreviousIncarnation
 	r.PreviousTurn = m.PreviousTurn
 	r.Stuck = m.Stuck
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.OtherNode = m.OtherNode
-	r.OtherLife = m.OtherLife
+	r.OtherIncarnation = m.OtherIncarnation
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*LogEntry, len(rhs))
 		for k, v := range rhs {
@@ -998,9 +998,9 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OtherLife != 0 {
+	if m.OtherIncarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherLife))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OtherIncarnation))
 		i--
 		dAtA[i] = 0x12
 		i--
@@ -1013,9 +1013,9 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x12
 		i--
@@ -1040,9 +1040,9 @@ func (m *RangeMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.PreviousLife != 0 {
+	if m.PreviousIncarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousLife))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PreviousIncarnation))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2117,7 +2117,7 @@ func (m *RangeMessage) SizeVT() (n int) {
 	if m.Nonce != 0 {
 		n += 10
 	}
-	if m.PreviousLife != 0 {
+	if m.PreviousIncarnation != 0 {
 		n += 10
 	}
 	if m.Stuck {
@@ -2126,13 +2126,13 @@ func (m *RangeMessage) SizeVT() (n int) {
 	if m.PreviousTurn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PreviousTurn))
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 10
 	}
 	if m.OtherNode != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherNode))
 	}
-	if m.OtherLife != 0 {
+	if m.OtherIncarnation != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)

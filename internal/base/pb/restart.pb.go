@@ -26,10 +26,10 @@ const (
 // CleanStop is the file that a node writes as it stops, after its last sync. Each part of a run record is one too.
 type CleanStop struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The boot id of the life that stopped.
-	Life     uint64            `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	Replicas []*StoppedReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// Its last turn. A holder that has heard a later one knows that the life was reverted before it stopped.
+	// The boot id of the incarnation that stopped.
+	Incarnation uint64            `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Replicas    []*StoppedReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Its last turn. A holder that has heard a later one knows that the incarnation was reverted before it stopped.
 	Turn uint64 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`
 	// The wall clock at the stop, in nanoseconds, and the holders' monotonic clocks then. They came with cluster version 3.
 	Wall   int64        `protobuf:"varint,4,opt,name=wall,proto3" json:"wall,omitempty"`
@@ -39,10 +39,10 @@ type CleanStop struct {
 	// The length of the Raft log, and the number of the epoch that the node had stored. Beside less of either, the record is void.
 	LogLength uint64 `protobuf:"varint,221,opt,name=log_length,json=logLength,proto3" json:"log_length,omitempty"`
 	Epoch     uint64 `protobuf:"varint,222,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The id of the same life as a timekeeper. From cluster version 5 on.
-	KeeperLife    uint64 `protobuf:"fixed64,223,opt,name=keeper_life,json=keeperLife,proto3" json:"keeper_life,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The id of the same incarnation as a timekeeper. From cluster version 5 on.
+	KeeperIncarnation uint64 `protobuf:"fixed64,223,opt,name=keeper_incarnation,json=keeperIncarnation,proto3" json:"keeper_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CleanStop) Reset() {
@@ -75,9 +75,9 @@ func (*CleanStop) Descriptor() ([]byte, []int) {
 	return file_restart_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *CleanStop) GetLife() uint64 {
+func (x *CleanStop) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -131,18 +131,18 @@ func (x *CleanStop) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *CleanStop) GetKeeperLife() uint64 {
+func (x *CleanStop) GetKeeperIncarnation() uint64 {
 	if x != nil {
-		return x.KeeperLife
+		return x.KeeperIncarnation
 	}
 	return 0
 }
 
-// PeerClock bounds the monotonic clock of one life of a neighbour.
+// PeerClock bounds the monotonic clock of one incarnation of a neighbour.
 type PeerClock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Life          uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	AtLeast       int64                  `protobuf:"varint,3,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`
 	AtMost        int64                  `protobuf:"varint,4,opt,name=at_most,json=atMost,proto3" json:"at_most,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -186,9 +186,9 @@ func (x *PeerClock) GetNode() uint32 {
 	return 0
 }
 
-func (x *PeerClock) GetLife() uint64 {
+func (x *PeerClock) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -313,10 +313,10 @@ func (x *StoppedReplica) GetVoters() []uint64 {
 
 // Waiting describes a node whose replicas may not vote freely until they hear from others.
 type Waiting struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Life     uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	Replicas uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	// The neighbours that this life is not in touch with.
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Replicas    uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	// The neighbours that this incarnation is not in touch with.
 	Unreachable []uint32 `protobuf:"varint,3,rep,packed,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Some are their ranges' only voters, and wait for an operator even if every node answers.
 	Sole          bool `protobuf:"varint,140,opt,name=sole,proto3" json:"sole,omitempty"`
@@ -354,9 +354,9 @@ func (*Waiting) Descriptor() ([]byte, []int) {
 	return file_restart_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Waiting) GetLife() uint64 {
+func (x *Waiting) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -383,10 +383,10 @@ func (x *Waiting) GetSole() bool {
 }
 
 // Trust is an operator's word that the node addressed has its latest disk, and that some others have stopped.
-// It is refused by any other life, and if a neighbour that is not named is out of reach.
+// It is refused by any other incarnation, and if a neighbour that is not named is out of reach.
 type Trust struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Stopped       []uint32               `protobuf:"varint,2,rep,packed,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -422,9 +422,9 @@ func (*Trust) Descriptor() ([]byte, []int) {
 	return file_restart_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Trust) GetLife() uint64 {
+func (x *Trust) GetIncarnation() uint64 {
 	if x != nil {
-		return x.Life
+		return x.Incarnation
 	}
 	return 0
 }
@@ -441,9 +441,9 @@ var File_restart_proto protoreflect.FileDescriptor
 const file_restart_proto_rawDesc = "" +
 	"\n" +
 	"\rrestart.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\x9e\x02\n" +
-	"\tCleanStop\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x06R\x04life\x122\n" +
+	"data.proto\"\xba\x02\n" +
+	"\tCleanStop\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x122\n" +
 	"\breplicas\x18\x02 \x03(\v2\x16.ebb.v1.StoppedReplicaR\breplicas\x12\x12\n" +
 	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12\x12\n" +
 	"\x04wall\x18\x04 \x01(\x03R\x04wall\x12)\n" +
@@ -451,12 +451,11 @@ const file_restart_proto_rawDesc = "" +
 	"\tmonotonic\x18\xdc\x01 \x01(\x03R\tmonotonic\x12\x1e\n" +
 	"\n" +
 	"log_length\x18\xdd\x01 \x01(\x04R\tlogLength\x12\x15\n" +
-	"\x05epoch\x18\xde\x01 \x01(\x04R\x05epoch\x12 \n" +
-	"\vkeeper_life\x18\xdf\x01 \x01(\x06R\n" +
-	"keeperLife\"g\n" +
+	"\x05epoch\x18\xde\x01 \x01(\x04R\x05epoch\x12.\n" +
+	"\x12keeper_incarnation\x18\xdf\x01 \x01(\x06R\x11keeperIncarnation\"u\n" +
 	"\tPeerClock\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x19\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x19\n" +
 	"\bat_least\x18\x03 \x01(\x03R\aatLeast\x12\x17\n" +
 	"\aat_most\x18\x04 \x01(\x03R\x06atMost\"\xdd\x01\n" +
 	"\x0eStoppedReplica\x12\x14\n" +
@@ -467,14 +466,14 @@ const file_restart_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x19\n" +
 	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12\x1b\n" +
 	"\tlog_index\x18\a \x01(\x04R\blogIndex\x12\x17\n" +
-	"\x06voters\x18\xdc\x01 \x03(\x04R\x06voters\"p\n" +
-	"\aWaiting\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x1a\n" +
+	"\x06voters\x18\xdc\x01 \x03(\x04R\x06voters\"~\n" +
+	"\aWaiting\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12 \n" +
 	"\vunreachable\x18\x03 \x03(\rR\vunreachable\x12\x13\n" +
-	"\x04sole\x18\x8c\x01 \x01(\bR\x04sole\"5\n" +
-	"\x05Trust\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x18\n" +
+	"\x04sole\x18\x8c\x01 \x01(\bR\x04sole\"C\n" +
+	"\x05Trust\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\astopped\x18\x02 \x03(\rR\astoppedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (

@@ -10,7 +10,7 @@ func (m *CleanStop) decode(data []byte, borrow bool) error {
 	for d.next() {
 		switch d.field {
 		case 1:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 2:
 			d.check(appendNew(&m.Replicas).decode(d.delimited(), borrow))
 		case 3:
@@ -26,7 +26,7 @@ func (m *CleanStop) decode(data []byte, borrow bool) error {
 		case 222:
 			m.Epoch = d.varint()
 		case 223:
-			m.KeeperLife = d.fixed64()
+			m.KeeperIncarnation = d.fixed64()
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -43,7 +43,7 @@ func (m *PeerClock) decode(data []byte, borrow bool) error {
 		case 1:
 			m.Node = uint32(d.varint())
 		case 2:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 3:
 			m.AtLeast = int64(d.varint())
 		case 4:
@@ -93,7 +93,7 @@ func (m *Waiting) decode(data []byte, borrow bool) error {
 	for d.next() {
 		switch d.field {
 		case 1:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 2:
 			m.Replicas = uint32(d.varint())
 		case 3:
@@ -116,7 +116,7 @@ func (m *Trust) decode(data []byte, borrow bool) error {
 	for d.next() {
 		switch d.field {
 		case 1:
-			m.Life = d.fixed64()
+			m.Incarnation = d.fixed64()
 		case 2:
 			for end := unpack(&d, wireVarint, &m.Stopped); d.before(end); {
 				m.Stopped = append(m.Stopped, uint32(d.varint()))

@@ -23,13 +23,13 @@ func (m *CleanStop) CloneVT() *CleanStop {
 		return (*CleanStop)(nil)
 	}
 	r := new(CleanStop)
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.Turn = m.Turn
 	r.Wall = m.Wall
 	r.Monotonic = m.Monotonic
 	r.LogLength = m.LogLength
 	r.Epoch = m.Epoch
-	r.KeeperLife = m.KeeperLife
+	r.KeeperIncarnation = m.KeeperIncarnation
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*StoppedReplica, len(rhs))
 		for k, v := range rhs {
@@ -61,7 +61,7 @@ func (m *PeerClock) CloneVT() *PeerClock {
 	}
 	r := new(PeerClock)
 	r.Node = m.Node
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.AtLeast = m.AtLeast
 	r.AtMost = m.AtMost
 	if len(m.unknownFields) > 0 {
@@ -108,7 +108,7 @@ func (m *Waiting) CloneVT() *Waiting {
 		return (*Waiting)(nil)
 	}
 	r := new(Waiting)
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	r.Replicas = m.Replicas
 	r.Sole = m.Sole
 	if rhs := m.Unreachable; rhs != nil {
@@ -132,7 +132,7 @@ func (m *Trust) CloneVT() *Trust {
 		return (*Trust)(nil)
 	}
 	r := new(Trust)
-	r.Life = m.Life
+	r.Incarnation = m.Incarnation
 	if rhs := m.Stopped; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -179,9 +179,9 @@ func (m *CleanStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeeperLife != 0 {
+	if m.KeeperIncarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeeperLife))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeeperIncarnation))
 		i--
 		dAtA[i] = 0xd
 		i--
@@ -242,9 +242,9 @@ func (m *CleanStop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -291,9 +291,9 @@ func (m *PeerClock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -467,9 +467,9 @@ func (m *Waiting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -526,9 +526,9 @@ func (m *Trust) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -541,7 +541,7 @@ func (m *CleanStop) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if len(m.Replicas) > 0 {
@@ -571,7 +571,7 @@ func (m *CleanStop) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.KeeperLife != 0 {
+	if m.KeeperIncarnation != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -587,7 +587,7 @@ func (m *PeerClock) SizeVT() (n int) {
 	if m.Node != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
 	}
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.AtLeast != 0 {
@@ -645,7 +645,7 @@ func (m *Waiting) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if m.Replicas != 0 {
@@ -671,7 +671,7 @@ func (m *Trust) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Life != 0 {
+	if m.Incarnation != 0 {
 		n += 9
 	}
 	if len(m.Stopped) > 0 {

@@ -748,7 +748,9 @@ type StartRewind struct {
 	// It is no part of the plan that the token names.
 	Audit *Audit `protobuf:"bytes,401,opt,name=audit,proto3" json:"audit,omitempty"`
 	// If set, the job is a fix.
-	Fix           *Fix `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	Fix *Fix `protobuf:"bytes,1100,opt,name=fix,proto3" json:"fix,omitempty"`
+	// If a job has a higher id, the request starts nothing and fails with CONFLICT. It is no part of the plan that the token names.
+	IfNewest      *uint64 `protobuf:"varint,21,opt,name=if_newest,json=ifNewest,proto3,oneof" json:"if_newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +939,13 @@ func (x *StartRewind) GetFix() *Fix {
 	return nil
 }
 
+func (x *StartRewind) GetIfNewest() uint64 {
+	if x != nil && x.IfNewest != nil {
+		return *x.IfNewest
+	}
+	return 0
+}
+
 type GetRewind struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1097,8 +1106,10 @@ func (x *ListRewinds) GetLimit() uint32 {
 }
 
 type JobList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// The highest id that was passed over or listed, if the user may not see every job. It is for StartRewind.if_newest.
+	Newest        uint64 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1138,6 +1149,13 @@ func (x *JobList) GetJobs() []*Job {
 		return x.Jobs
 	}
 	return nil
+}
+
+func (x *JobList) GetNewest() uint64 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
 }
 
 var File_rewind_proto protoreflect.FileDescriptor
@@ -1219,7 +1237,7 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12'\n" +
 	"\x05phase\x18\x03 \x01(\x0e2\x11.ebb.v1.Job.PhaseR\x05phase\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xc1\x06\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xf1\x06\n" +
 	"\vStartRewind\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
@@ -1245,8 +1263,11 @@ const file_rewind_proto_rawDesc = "" +
 	"\x12accept_old_history\x18\x8c\x01 \x01(\bR\x10acceptOldHistory\x120\n" +
 	"\tnarrowing\x18\x90\x03 \x01(\v2\x11.ebb.v1.NarrowingR\tnarrowing\x12$\n" +
 	"\x05audit\x18\x91\x03 \x01(\v2\r.ebb.v1.AuditR\x05audit\x12\x1e\n" +
-	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fixB\x0f\n" +
-	"\r_max_discards\"L\n" +
+	"\x03fix\x18\xcc\b \x01(\v2\v.ebb.v1.FixR\x03fix\x12 \n" +
+	"\tif_newest\x18\x15 \x01(\x04H\x01R\bifNewest\x88\x01\x01B\x0f\n" +
+	"\r_max_discardsB\f\n" +
+	"\n" +
+	"_if_newest\"L\n" +
 	"\tGetRewind\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\x12\x1b\n" +
@@ -1255,9 +1276,10 @@ const file_rewind_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\";\n" +
 	"\vListRewinds\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"*\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"B\n" +
 	"\aJobList\x12\x1f\n" +
-	"\x04jobs\x18\x01 \x03(\v2\v.ebb.v1.JobR\x04jobsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x04jobs\x18\x01 \x03(\v2\v.ebb.v1.JobR\x04jobs\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\x04R\x06newestB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_rewind_proto_rawDescOnce sync.Once

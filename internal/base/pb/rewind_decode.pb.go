@@ -224,6 +224,8 @@ func (m *StartRewind) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Audit).decode(d.delimited(), borrow))
 		case 1100:
 			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
+		case 21:
+			m.IfNewest = new(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -290,6 +292,8 @@ func (m *JobList) decode(data []byte, borrow bool) error {
 		switch d.field {
 		case 1:
 			d.check(appendNew(&m.Jobs).decode(d.delimited(), borrow))
+		case 2:
+			m.Newest = d.varint()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -250,6 +250,10 @@ func (m *StartRewind) CloneVT() *StartRewind {
 		}
 		r.NotCounters = tmpContainer
 	}
+	if rhs := m.IfNewest; rhs != nil {
+		tmpVal := *rhs
+		r.IfNewest = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -320,6 +324,7 @@ func (m *JobList) CloneVT() *JobList {
 		return (*JobList)(nil)
 	}
 	r := new(JobList)
+	r.Newest = m.Newest
 	if rhs := m.Jobs; rhs != nil {
 		tmpContainer := make([]*Job, len(rhs))
 		for k, v := range rhs {
@@ -1058,6 +1063,13 @@ func (m *StartRewind) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.IfNewest != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfNewest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Ticket != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Ticket))
@@ -1354,6 +1366,11 @@ func (m *JobList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Newest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Newest))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Jobs) > 0 {
 		for iNdEx := len(m.Jobs) - 1; iNdEx >= 0; iNdEx-- {
@@ -1675,6 +1692,9 @@ func (m *StartRewind) SizeVT() (n int) {
 	if m.Ticket != 0 {
 		n += 10
 	}
+	if m.IfNewest != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IfNewest))
+	}
 	if m.AcceptOldHistory {
 		n += 3
 	}
@@ -1768,6 +1788,9 @@ func (m *JobList) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Newest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Newest))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -176,6 +176,7 @@ type Request struct {
 	//	*Request_SavePreview
 	//	*Request_GetPreview
 	//	*Request_CountSlice
+	//	*Request_UseCache
 	//	*Request_PutDraft
 	//	*Request_FixWork
 	//	*Request_PutUser
@@ -218,6 +219,7 @@ type Request struct {
 	//	*Request_ReleaseBackups
 	//	*Request_ListBackupFiles
 	//	*Request_SearchBackup
+	//	*Request_PurgeBackup
 	//	*Request_Erase
 	//	*Request_ListErasures
 	//	*Request_ConfirmErasures
@@ -860,6 +862,15 @@ func (x *Request) GetCountSlice() *CountSlice {
 	return nil
 }
 
+func (x *Request) GetUseCache() *UseCache {
+	if x != nil {
+		if x, ok := x.Op.(*Request_UseCache); ok {
+			return x.UseCache
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutDraft() *PutDraft {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutDraft); ok {
@@ -1238,6 +1249,15 @@ func (x *Request) GetSearchBackup() *SearchBackup {
 	return nil
 }
 
+func (x *Request) GetPurgeBackup() *PurgeBackup {
+	if x != nil {
+		if x, ok := x.Op.(*Request_PurgeBackup); ok {
+			return x.PurgeBackup
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetErase() *Erase {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Erase); ok {
@@ -1532,6 +1552,10 @@ type Request_CountSlice struct {
 	CountSlice *CountSlice `protobuf:"bytes,340,opt,name=count_slice,json=countSlice,proto3,oneof"`
 }
 
+type Request_UseCache struct {
+	UseCache *UseCache `protobuf:"bytes,341,opt,name=use_cache,json=useCache,proto3,oneof"`
+}
+
 type Request_PutDraft struct {
 	PutDraft *PutDraft `protobuf:"bytes,1100,opt,name=put_draft,json=putDraft,proto3,oneof"`
 }
@@ -1702,6 +1726,10 @@ type Request_SearchBackup struct {
 	SearchBackup *SearchBackup `protobuf:"bytes,696,opt,name=search_backup,json=searchBackup,proto3,oneof"`
 }
 
+type Request_PurgeBackup struct {
+	PurgeBackup *PurgeBackup `protobuf:"bytes,697,opt,name=purge_backup,json=purgeBackup,proto3,oneof"`
+}
+
 type Request_Erase struct {
 	Erase *Erase `protobuf:"bytes,520,opt,name=erase,proto3,oneof"`
 }
@@ -1843,6 +1871,8 @@ func (*Request_GetPreview) isRequest_Op() {}
 
 func (*Request_CountSlice) isRequest_Op() {}
 
+func (*Request_UseCache) isRequest_Op() {}
+
 func (*Request_PutDraft) isRequest_Op() {}
 
 func (*Request_FixWork) isRequest_Op() {}
@@ -1927,6 +1957,8 @@ func (*Request_ListBackupFiles) isRequest_Op() {}
 
 func (*Request_SearchBackup) isRequest_Op() {}
 
+func (*Request_PurgeBackup) isRequest_Op() {}
+
 func (*Request_Erase) isRequest_Op() {}
 
 func (*Request_ListErasures) isRequest_Op() {}
@@ -1957,7 +1989,7 @@ type Response struct {
 	Permit *Permit `protobuf:"bytes,5,opt,name=permit,proto3" json:"permit,omitempty"`
 	// The node has more work waiting than it wants, so the caller should keep fewer requests in flight.
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
-	// In a range's answer, as far as its node knows. A client sends no field that an earlier version lacks until it has seen this.
+	// In the answer to Hello or FindLeader, as far as its node knows. A client sends no field that an earlier version lacks until it has seen this.
 	ClusterVersion uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// A time that a quorum of the timekeepers has reached, or 1. Callers date their changes by it. Release 0.4.0 gives none.
 	Date int64 `protobuf:"varint,8,opt,name=date,proto3" json:"date,omitempty"`
@@ -1965,6 +1997,8 @@ type Response struct {
 	SenderAhead bool `protobuf:"varint,9,opt,name=sender_ahead,json=senderAhead,proto3" json:"sender_ahead,omitempty"`
 	// A replica kept this FindLeader for an election before it refused it, so the delay says nothing of the network.
 	Kept bool `protobuf:"varint,771,opt,name=kept,proto3" json:"kept,omitempty"`
+	// The node has the lease of one of the ranges in FindLeader.others.
+	LeadsAnother bool `protobuf:"varint,1107,opt,name=leads_another,json=leadsAnother,proto3" json:"leads_another,omitempty"`
 	// A gateway has passed the request on, or tried to. So a failure is not that of the way to the gateway.
 	Gateway bool `protobuf:"varint,104,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// The nodes that share a range with this one, and that it has not heard for as long as a lease lasts.
@@ -2005,6 +2039,7 @@ type Response struct {
 	//	*Response_LeftKeys
 	//	*Response_SavedPreview
 	//	*Response_SliceCount
+	//	*Response_CacheResult
 	//	*Response_Draft
 	//	*Response_FixResult
 	//	*Response_Users
@@ -2027,6 +2062,7 @@ type Response struct {
 	//	*Response_LiveRestore
 	//	*Response_BackupParts
 	//	*Response_BackupFindings
+	//	*Response_PurgedFiles
 	//	*Response_Recoveries
 	//	*Response_RecoveryStep
 	//	*Response_Written
@@ -2131,6 +2167,13 @@ func (x *Response) GetSenderAhead() bool {
 func (x *Response) GetKept() bool {
 	if x != nil {
 		return x.Kept
+	}
+	return false
+}
+
+func (x *Response) GetLeadsAnother() bool {
+	if x != nil {
+		return x.LeadsAnother
 	}
 	return false
 }
@@ -2420,6 +2463,15 @@ func (x *Response) GetSliceCount() *SliceCount {
 	return nil
 }
 
+func (x *Response) GetCacheResult() *CacheResult {
+	if x != nil {
+		if x, ok := x.Result.(*Response_CacheResult); ok {
+			return x.CacheResult
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetDraft() *StoredDraft {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Draft); ok {
@@ -2618,6 +2670,15 @@ func (x *Response) GetBackupFindings() *BackupFindings {
 	return nil
 }
 
+func (x *Response) GetPurgedFiles() *PurgedFiles {
+	if x != nil {
+		if x, ok := x.Result.(*Response_PurgedFiles); ok {
+			return x.PurgedFiles
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetRecoveries() *Recoveries {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Recoveries); ok {
@@ -2759,6 +2820,10 @@ type Response_SliceCount struct {
 	SliceCount *SliceCount `protobuf:"bytes,340,opt,name=slice_count,json=sliceCount,proto3,oneof"`
 }
 
+type Response_CacheResult struct {
+	CacheResult *CacheResult `protobuf:"bytes,341,opt,name=cache_result,json=cacheResult,proto3,oneof"`
+}
+
 type Response_Draft struct {
 	Draft *StoredDraft `protobuf:"bytes,1100,opt,name=draft,proto3,oneof"`
 }
@@ -2847,6 +2912,10 @@ type Response_BackupFindings struct {
 	BackupFindings *BackupFindings `protobuf:"bytes,696,opt,name=backup_findings,json=backupFindings,proto3,oneof"`
 }
 
+type Response_PurgedFiles struct {
+	PurgedFiles *PurgedFiles `protobuf:"bytes,697,opt,name=purged_files,json=purgedFiles,proto3,oneof"`
+}
+
 type Response_Recoveries struct {
 	Recoveries *Recoveries `protobuf:"bytes,500,opt,name=recoveries,proto3,oneof"`
 }
@@ -2913,6 +2982,8 @@ func (*Response_SavedPreview) isResponse_Result() {}
 
 func (*Response_SliceCount) isResponse_Result() {}
 
+func (*Response_CacheResult) isResponse_Result() {}
+
 func (*Response_Draft) isResponse_Result() {}
 
 func (*Response_FixResult) isResponse_Result() {}
@@ -2956,6 +3027,8 @@ func (*Response_LiveRestore) isResponse_Result() {}
 func (*Response_BackupParts) isResponse_Result() {}
 
 func (*Response_BackupFindings) isResponse_Result() {}
+
+func (*Response_PurgedFiles) isResponse_Result() {}
 
 func (*Response_Recoveries) isResponse_Result() {}
 
@@ -3046,8 +3119,10 @@ func (x *WideResult) GetSum() *PageResult {
 
 // FindLeader succeeds on the replica that holds the lease of a key's range, and the others say whom they know of.
 type FindLeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The ids of other ranges whose leaders the sender is waiting for: see Response.leads_another. It needs cluster version 6.
+	Others        []uint64 `protobuf:"varint,2,rep,packed,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3085,6 +3160,13 @@ func (*FindLeader) Descriptor() ([]byte, []int) {
 func (x *FindLeader) GetKey() []byte {
 	if x != nil {
 		return x.Key
+	}
+	return nil
+}
+
+func (x *FindLeader) GetOthers() []uint64 {
+	if x != nil {
+		return x.Others
 	}
 	return nil
 }
@@ -3263,13 +3345,13 @@ var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x14backup_history.proto\x1a\x11backup_hold.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x14backup_history.proto\x1a\x11backup_hold.proto\x1a\x12backup_purge.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\x0efix_work.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\rindexes.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xec-\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xd9.\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3352,6 +3434,7 @@ const file_service_proto_rawDesc = "" +
 	"getPreview\x126\n" +
 	"\vcount_slice\x18\xd4\x02 \x01(\v2\x12.ebb.v1.CountSliceH\x00R\n" +
 	"countSlice\x120\n" +
+	"\tuse_cache\x18\xd5\x02 \x01(\v2\x10.ebb.v1.UseCacheH\x00R\buseCache\x120\n" +
 	"\tput_draft\x18\xcc\b \x01(\v2\x10.ebb.v1.PutDraftH\x00R\bputDraft\x12-\n" +
 	"\bfix_work\x18\xcd\b \x01(\v2\x0f.ebb.v1.FixWorkH\x00R\afixWork\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
@@ -3409,7 +3492,8 @@ const file_service_proto_rawDesc = "" +
 	"\x10get_live_restore\x18\xb5\x05 \x01(\v2\x16.ebb.v1.GetLiveRestoreH\x00R\x0egetLiveRestore\x12B\n" +
 	"\x0frelease_backups\x18\xb6\x05 \x01(\v2\x16.ebb.v1.ReleaseBackupsH\x00R\x0ereleaseBackups\x12F\n" +
 	"\x11list_backup_files\x18\xb7\x05 \x01(\v2\x17.ebb.v1.ListBackupFilesH\x00R\x0flistBackupFiles\x12<\n" +
-	"\rsearch_backup\x18\xb8\x05 \x01(\v2\x14.ebb.v1.SearchBackupH\x00R\fsearchBackup\x12&\n" +
+	"\rsearch_backup\x18\xb8\x05 \x01(\v2\x14.ebb.v1.SearchBackupH\x00R\fsearchBackup\x129\n" +
+	"\fpurge_backup\x18\xb9\x05 \x01(\v2\x13.ebb.v1.PurgeBackupH\x00R\vpurgeBackup\x12&\n" +
 	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
 	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
 	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
@@ -3422,7 +3506,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xc8\x17\n" +
+	"\x02opJ\x04\b]\x10^\"\xe4\x18\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3433,7 +3517,8 @@ const file_service_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12\x12\n" +
 	"\x04date\x18\b \x01(\x03R\x04date\x12!\n" +
 	"\fsender_ahead\x18\t \x01(\bR\vsenderAhead\x12\x13\n" +
-	"\x04kept\x18\x83\x06 \x01(\bR\x04kept\x12\x18\n" +
+	"\x04kept\x18\x83\x06 \x01(\bR\x04kept\x12$\n" +
+	"\rleads_another\x18\xd3\b \x01(\bR\fleadsAnother\x12\x18\n" +
 	"\agateway\x18h \x01(\bR\agateway\x12\x16\n" +
 	"\x06silent\x18i \x03(\rR\x06silent\x12%\n" +
 	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12(\n" +
@@ -3469,7 +3554,8 @@ const file_service_proto_rawDesc = "" +
 	"\tleft_keys\x18\xa1\x01 \x01(\v2\x10.ebb.v1.LeftKeysH\x00R\bleftKeys\x12<\n" +
 	"\rsaved_preview\x18\x90\x03 \x01(\v2\x14.ebb.v1.SavedPreviewH\x00R\fsavedPreview\x126\n" +
 	"\vslice_count\x18\xd4\x02 \x01(\v2\x12.ebb.v1.SliceCountH\x00R\n" +
-	"sliceCount\x12,\n" +
+	"sliceCount\x129\n" +
+	"\fcache_result\x18\xd5\x02 \x01(\v2\x13.ebb.v1.CacheResultH\x00R\vcacheResult\x12,\n" +
 	"\x05draft\x18\xcc\b \x01(\v2\x13.ebb.v1.StoredDraftH\x00R\x05draft\x123\n" +
 	"\n" +
 	"fix_result\x18\xcd\b \x01(\v2\x11.ebb.v1.FixResultH\x00R\tfixResult\x12(\n" +
@@ -3495,7 +3581,8 @@ const file_service_proto_rawDesc = "" +
 	"backupRows\x129\n" +
 	"\flive_restore\x18\xb4\x05 \x01(\v2\x13.ebb.v1.LiveRestoreH\x00R\vliveRestore\x129\n" +
 	"\fbackup_parts\x18\xb7\x05 \x01(\v2\x13.ebb.v1.BackupPartsH\x00R\vbackupParts\x12B\n" +
-	"\x0fbackup_findings\x18\xb8\x05 \x01(\v2\x16.ebb.v1.BackupFindingsH\x00R\x0ebackupFindings\x125\n" +
+	"\x0fbackup_findings\x18\xb8\x05 \x01(\v2\x16.ebb.v1.BackupFindingsH\x00R\x0ebackupFindings\x129\n" +
+	"\fpurged_files\x18\xb9\x05 \x01(\v2\x13.ebb.v1.PurgedFilesH\x00R\vpurgedFiles\x125\n" +
 	"\n" +
 	"recoveries\x18\xf4\x03 \x01(\v2\x12.ebb.v1.RecoveriesH\x00R\n" +
 	"recoveries\x12B\n" +
@@ -3511,10 +3598,11 @@ const file_service_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x12.ebb.v1.PageResultR\x03sum\x1aZ\n" +
 	"\x04Part\x12$\n" +
 	"\x06bounds\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x06bounds\x12,\n" +
-	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse\"\x1e\n" +
+	"\bresponse\x18\x02 \x01(\v2\x10.ebb.v1.ResponseR\bresponse\"6\n" +
 	"\n" +
 	"FindLeader\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"C\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06others\x18\x02 \x03(\x04R\x06others\"C\n" +
 	"\rCancelInstant\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"W\n" +
@@ -3593,108 +3681,112 @@ var file_service_proto_goTypes = []any{
 	(*SavePreview)(nil),           // 53: ebb.v1.SavePreview
 	(*GetPreview)(nil),            // 54: ebb.v1.GetPreview
 	(*CountSlice)(nil),            // 55: ebb.v1.CountSlice
-	(*PutDraft)(nil),              // 56: ebb.v1.PutDraft
-	(*FixWork)(nil),               // 57: ebb.v1.FixWork
-	(*PutUser)(nil),               // 58: ebb.v1.PutUser
-	(*DropUser)(nil),              // 59: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 60: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 61: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 62: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 63: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 64: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 65: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 66: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 67: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 68: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 69: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 70: ebb.v1.SaveFeed
-	(*AddCheck)(nil),              // 71: ebb.v1.AddCheck
-	(*RemoveCheck)(nil),           // 72: ebb.v1.RemoveCheck
-	(*ClearCheck)(nil),            // 73: ebb.v1.ClearCheck
-	(*ListChecks)(nil),            // 74: ebb.v1.ListChecks
-	(*ListBreaks)(nil),            // 75: ebb.v1.ListBreaks
-	(*RunCheck)(nil),              // 76: ebb.v1.RunCheck
-	(*AddIndex)(nil),              // 77: ebb.v1.AddIndex
-	(*DropIndex)(nil),             // 78: ebb.v1.DropIndex
-	(*ListIndexes)(nil),           // 79: ebb.v1.ListIndexes
-	(*GetPostings)(nil),           // 80: ebb.v1.GetPostings
-	(*GetClocks)(nil),             // 81: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 82: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 83: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 84: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 85: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 86: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 87: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 88: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 89: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 90: ebb.v1.Restore
-	(*FindBackup)(nil),            // 91: ebb.v1.FindBackup
-	(*ReadBackup)(nil),            // 92: ebb.v1.ReadBackup
-	(*RecordRestore)(nil),         // 93: ebb.v1.RecordRestore
-	(*GetLiveRestore)(nil),        // 94: ebb.v1.GetLiveRestore
-	(*ReleaseBackups)(nil),        // 95: ebb.v1.ReleaseBackups
-	(*ListBackupFiles)(nil),       // 96: ebb.v1.ListBackupFiles
-	(*SearchBackup)(nil),          // 97: ebb.v1.SearchBackup
-	(*Erase)(nil),                 // 98: ebb.v1.Erase
-	(*ListErasures)(nil),          // 99: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 100: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 101: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 102: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 103: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 104: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 105: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 106: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 107: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 108: ebb.v1.Error
-	(*Permit)(nil),                // 109: ebb.v1.Permit
-	(*Span)(nil),                  // 110: ebb.v1.Span
-	(*GetResult)(nil),             // 111: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 112: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 113: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 114: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 115: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 116: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 117: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 118: ebb.v1.LookupResult
-	(*Policy)(nil),                // 119: ebb.v1.Policy
-	(*Pin)(nil),                   // 120: ebb.v1.Pin
-	(*Status)(nil),                // 121: ebb.v1.Status
-	(*NodeStatus)(nil),            // 122: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 123: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 124: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 125: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 126: ebb.v1.ControlResult
-	(*Job)(nil),                   // 127: ebb.v1.Job
-	(*JobList)(nil),               // 128: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 129: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 130: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 131: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 132: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 133: ebb.v1.SliceCount
-	(*StoredDraft)(nil),           // 134: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 135: ebb.v1.FixResult
-	(*UserList)(nil),              // 136: ebb.v1.UserList
-	(*User)(nil),                  // 137: ebb.v1.User
-	(*FreezeList)(nil),            // 138: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 139: ebb.v1.FeedList
-	(*CheckList)(nil),             // 140: ebb.v1.CheckList
-	(*IndexList)(nil),             // 141: ebb.v1.IndexList
-	(*BreakList)(nil),             // 142: ebb.v1.BreakList
-	(*ErasureList)(nil),           // 143: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 144: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 145: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 146: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 147: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 148: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 149: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 150: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 151: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 152: ebb.v1.LiveRestore
-	(*BackupParts)(nil),           // 153: ebb.v1.BackupParts
-	(*BackupFindings)(nil),        // 154: ebb.v1.BackupFindings
-	(*Recoveries)(nil),            // 155: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 156: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 157: ebb.v1.Written
+	(*UseCache)(nil),              // 56: ebb.v1.UseCache
+	(*PutDraft)(nil),              // 57: ebb.v1.PutDraft
+	(*FixWork)(nil),               // 58: ebb.v1.FixWork
+	(*PutUser)(nil),               // 59: ebb.v1.PutUser
+	(*DropUser)(nil),              // 60: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 61: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 62: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 63: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 64: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 65: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 66: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 67: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 68: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 69: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 70: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 71: ebb.v1.SaveFeed
+	(*AddCheck)(nil),              // 72: ebb.v1.AddCheck
+	(*RemoveCheck)(nil),           // 73: ebb.v1.RemoveCheck
+	(*ClearCheck)(nil),            // 74: ebb.v1.ClearCheck
+	(*ListChecks)(nil),            // 75: ebb.v1.ListChecks
+	(*ListBreaks)(nil),            // 76: ebb.v1.ListBreaks
+	(*RunCheck)(nil),              // 77: ebb.v1.RunCheck
+	(*AddIndex)(nil),              // 78: ebb.v1.AddIndex
+	(*DropIndex)(nil),             // 79: ebb.v1.DropIndex
+	(*ListIndexes)(nil),           // 80: ebb.v1.ListIndexes
+	(*GetPostings)(nil),           // 81: ebb.v1.GetPostings
+	(*GetClocks)(nil),             // 82: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 83: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 84: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 85: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 86: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 87: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 88: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 89: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 90: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 91: ebb.v1.Restore
+	(*FindBackup)(nil),            // 92: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 93: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 94: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 95: ebb.v1.GetLiveRestore
+	(*ReleaseBackups)(nil),        // 96: ebb.v1.ReleaseBackups
+	(*ListBackupFiles)(nil),       // 97: ebb.v1.ListBackupFiles
+	(*SearchBackup)(nil),          // 98: ebb.v1.SearchBackup
+	(*PurgeBackup)(nil),           // 99: ebb.v1.PurgeBackup
+	(*Erase)(nil),                 // 100: ebb.v1.Erase
+	(*ListErasures)(nil),          // 101: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 102: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 103: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 104: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 105: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 106: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 107: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 108: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 109: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 110: ebb.v1.Error
+	(*Permit)(nil),                // 111: ebb.v1.Permit
+	(*Span)(nil),                  // 112: ebb.v1.Span
+	(*GetResult)(nil),             // 113: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 114: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 115: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 116: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 117: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 118: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 119: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 120: ebb.v1.LookupResult
+	(*Policy)(nil),                // 121: ebb.v1.Policy
+	(*Pin)(nil),                   // 122: ebb.v1.Pin
+	(*Status)(nil),                // 123: ebb.v1.Status
+	(*NodeStatus)(nil),            // 124: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 125: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 126: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 127: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 128: ebb.v1.ControlResult
+	(*Job)(nil),                   // 129: ebb.v1.Job
+	(*JobList)(nil),               // 130: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 131: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 132: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 133: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 134: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 135: ebb.v1.SliceCount
+	(*CacheResult)(nil),           // 136: ebb.v1.CacheResult
+	(*StoredDraft)(nil),           // 137: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 138: ebb.v1.FixResult
+	(*UserList)(nil),              // 139: ebb.v1.UserList
+	(*User)(nil),                  // 140: ebb.v1.User
+	(*FreezeList)(nil),            // 141: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 142: ebb.v1.FeedList
+	(*CheckList)(nil),             // 143: ebb.v1.CheckList
+	(*IndexList)(nil),             // 144: ebb.v1.IndexList
+	(*BreakList)(nil),             // 145: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 146: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 147: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 148: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 149: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 150: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 151: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 152: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 153: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 154: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 155: ebb.v1.LiveRestore
+	(*BackupParts)(nil),           // 156: ebb.v1.BackupParts
+	(*BackupFindings)(nil),        // 157: ebb.v1.BackupFindings
+	(*PurgedFiles)(nil),           // 158: ebb.v1.PurgedFiles
+	(*Recoveries)(nil),            // 159: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 160: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 161: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3749,119 +3841,123 @@ var file_service_proto_depIdxs = []int32{
 	53,  // 49: ebb.v1.Request.save_preview:type_name -> ebb.v1.SavePreview
 	54,  // 50: ebb.v1.Request.get_preview:type_name -> ebb.v1.GetPreview
 	55,  // 51: ebb.v1.Request.count_slice:type_name -> ebb.v1.CountSlice
-	56,  // 52: ebb.v1.Request.put_draft:type_name -> ebb.v1.PutDraft
-	57,  // 53: ebb.v1.Request.fix_work:type_name -> ebb.v1.FixWork
-	58,  // 54: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	59,  // 55: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	60,  // 56: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	61,  // 57: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	62,  // 58: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	63,  // 59: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	64,  // 60: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	65,  // 61: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	66,  // 62: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	67,  // 63: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	68,  // 64: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	69,  // 65: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	70,  // 66: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	71,  // 67: ebb.v1.Request.add_check:type_name -> ebb.v1.AddCheck
-	72,  // 68: ebb.v1.Request.remove_check:type_name -> ebb.v1.RemoveCheck
-	73,  // 69: ebb.v1.Request.clear_check:type_name -> ebb.v1.ClearCheck
-	74,  // 70: ebb.v1.Request.list_checks:type_name -> ebb.v1.ListChecks
-	75,  // 71: ebb.v1.Request.list_breaks:type_name -> ebb.v1.ListBreaks
-	76,  // 72: ebb.v1.Request.run_check:type_name -> ebb.v1.RunCheck
-	77,  // 73: ebb.v1.Request.add_index:type_name -> ebb.v1.AddIndex
-	78,  // 74: ebb.v1.Request.drop_index:type_name -> ebb.v1.DropIndex
-	79,  // 75: ebb.v1.Request.list_indexes:type_name -> ebb.v1.ListIndexes
-	80,  // 76: ebb.v1.Request.get_postings:type_name -> ebb.v1.GetPostings
-	81,  // 77: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	82,  // 78: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	83,  // 79: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	84,  // 80: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	85,  // 81: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	86,  // 82: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	87,  // 83: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	88,  // 84: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	89,  // 85: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	90,  // 86: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	91,  // 87: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
-	92,  // 88: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
-	93,  // 89: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
-	94,  // 90: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	95,  // 91: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
-	96,  // 92: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
-	97,  // 93: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
-	98,  // 94: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	99,  // 95: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	100, // 96: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	101, // 97: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	102, // 98: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	103, // 99: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	104, // 100: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	105, // 101: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	106, // 102: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	107, // 103: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	108, // 104: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	109, // 105: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	110, // 106: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	111, // 107: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	112, // 108: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	113, // 109: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	114, // 110: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	115, // 111: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	116, // 112: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 113: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	117, // 114: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	118, // 115: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	119, // 116: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	120, // 117: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	121, // 118: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	122, // 119: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	123, // 120: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	124, // 121: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	125, // 122: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	126, // 123: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	127, // 124: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	128, // 125: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	129, // 126: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	130, // 127: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	131, // 128: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	132, // 129: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	133, // 130: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	134, // 131: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	135, // 132: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	136, // 133: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	137, // 134: ebb.v1.Response.user:type_name -> ebb.v1.User
-	138, // 135: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	139, // 136: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	140, // 137: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
-	141, // 138: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
-	142, // 139: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
-	143, // 140: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	103, // 141: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	144, // 142: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	145, // 143: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	146, // 144: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	147, // 145: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	148, // 146: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	149, // 147: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	150, // 148: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	151, // 149: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	152, // 150: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	153, // 151: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
-	154, // 152: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
-	155, // 153: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	156, // 154: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	157, // 155: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 156: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	113, // 157: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	110, // 158: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 159: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	160, // [160:160] is the sub-list for method output_type
-	160, // [160:160] is the sub-list for method input_type
-	160, // [160:160] is the sub-list for extension type_name
-	160, // [160:160] is the sub-list for extension extendee
-	0,   // [0:160] is the sub-list for field type_name
+	56,  // 52: ebb.v1.Request.use_cache:type_name -> ebb.v1.UseCache
+	57,  // 53: ebb.v1.Request.put_draft:type_name -> ebb.v1.PutDraft
+	58,  // 54: ebb.v1.Request.fix_work:type_name -> ebb.v1.FixWork
+	59,  // 55: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	60,  // 56: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	61,  // 57: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	62,  // 58: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	63,  // 59: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	64,  // 60: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	65,  // 61: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	66,  // 62: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	67,  // 63: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	68,  // 64: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	69,  // 65: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	70,  // 66: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	71,  // 67: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	72,  // 68: ebb.v1.Request.add_check:type_name -> ebb.v1.AddCheck
+	73,  // 69: ebb.v1.Request.remove_check:type_name -> ebb.v1.RemoveCheck
+	74,  // 70: ebb.v1.Request.clear_check:type_name -> ebb.v1.ClearCheck
+	75,  // 71: ebb.v1.Request.list_checks:type_name -> ebb.v1.ListChecks
+	76,  // 72: ebb.v1.Request.list_breaks:type_name -> ebb.v1.ListBreaks
+	77,  // 73: ebb.v1.Request.run_check:type_name -> ebb.v1.RunCheck
+	78,  // 74: ebb.v1.Request.add_index:type_name -> ebb.v1.AddIndex
+	79,  // 75: ebb.v1.Request.drop_index:type_name -> ebb.v1.DropIndex
+	80,  // 76: ebb.v1.Request.list_indexes:type_name -> ebb.v1.ListIndexes
+	81,  // 77: ebb.v1.Request.get_postings:type_name -> ebb.v1.GetPostings
+	82,  // 78: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	83,  // 79: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	84,  // 80: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	85,  // 81: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	86,  // 82: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	87,  // 83: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	88,  // 84: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	89,  // 85: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	90,  // 86: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	91,  // 87: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	92,  // 88: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	93,  // 89: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	94,  // 90: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	95,  // 91: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	96,  // 92: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
+	97,  // 93: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
+	98,  // 94: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
+	99,  // 95: ebb.v1.Request.purge_backup:type_name -> ebb.v1.PurgeBackup
+	100, // 96: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	101, // 97: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	102, // 98: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	103, // 99: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	104, // 100: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	105, // 101: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	106, // 102: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	107, // 103: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	108, // 104: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	109, // 105: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	110, // 106: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	111, // 107: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	112, // 108: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	113, // 109: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	114, // 110: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	115, // 111: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	116, // 112: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	117, // 113: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	118, // 114: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 115: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	119, // 116: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	120, // 117: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	121, // 118: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	122, // 119: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	123, // 120: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	124, // 121: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	125, // 122: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	126, // 123: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	127, // 124: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	128, // 125: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	129, // 126: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	130, // 127: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	131, // 128: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	132, // 129: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	133, // 130: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	134, // 131: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	135, // 132: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	136, // 133: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
+	137, // 134: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	138, // 135: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	139, // 136: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	140, // 137: ebb.v1.Response.user:type_name -> ebb.v1.User
+	141, // 138: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	142, // 139: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	143, // 140: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	144, // 141: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
+	145, // 142: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	146, // 143: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	105, // 144: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	147, // 145: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	148, // 146: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	149, // 147: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	150, // 148: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	151, // 149: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	152, // 150: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	153, // 151: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	154, // 152: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	155, // 153: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	156, // 154: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
+	157, // 155: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
+	158, // 156: ebb.v1.Response.purged_files:type_name -> ebb.v1.PurgedFiles
+	159, // 157: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	160, // 158: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	161, // 159: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 160: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	115, // 161: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	112, // 162: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 163: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	164, // [164:164] is the sub-list for method output_type
+	164, // [164:164] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -3873,6 +3969,7 @@ func file_service_proto_init() {
 	file_backup_proto_init()
 	file_backup_history_proto_init()
 	file_backup_hold_proto_init()
+	file_backup_purge_proto_init()
 	file_checks_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
@@ -3948,6 +4045,7 @@ func file_service_proto_init() {
 		(*Request_SavePreview)(nil),
 		(*Request_GetPreview)(nil),
 		(*Request_CountSlice)(nil),
+		(*Request_UseCache)(nil),
 		(*Request_PutDraft)(nil),
 		(*Request_FixWork)(nil),
 		(*Request_PutUser)(nil),
@@ -3990,6 +4088,7 @@ func file_service_proto_init() {
 		(*Request_ReleaseBackups)(nil),
 		(*Request_ListBackupFiles)(nil),
 		(*Request_SearchBackup)(nil),
+		(*Request_PurgeBackup)(nil),
 		(*Request_Erase)(nil),
 		(*Request_ListErasures)(nil),
 		(*Request_ConfirmErasures)(nil),
@@ -4029,6 +4128,7 @@ func file_service_proto_init() {
 		(*Response_LeftKeys)(nil),
 		(*Response_SavedPreview)(nil),
 		(*Response_SliceCount)(nil),
+		(*Response_CacheResult)(nil),
 		(*Response_Draft)(nil),
 		(*Response_FixResult)(nil),
 		(*Response_Users)(nil),
@@ -4051,6 +4151,7 @@ func file_service_proto_init() {
 		(*Response_LiveRestore)(nil),
 		(*Response_BackupParts)(nil),
 		(*Response_BackupFindings)(nil),
+		(*Response_PurgedFiles)(nil),
 		(*Response_Recoveries)(nil),
 		(*Response_RecoveryStep)(nil),
 		(*Response_Written)(nil),

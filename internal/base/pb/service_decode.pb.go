@@ -418,6 +418,13 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.CountSlice).decode(d.delimited(), borrow))
+		case 341:
+			v, ok := m.Op.(*Request_UseCache)
+			if !ok {
+				v = new(Request_UseCache)
+				m.Op = v
+			}
+			d.check(orNew(&v.UseCache).decode(d.delimited(), borrow))
 		case 1100:
 			v, ok := m.Op.(*Request_PutDraft)
 			if !ok {
@@ -712,6 +719,13 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.SearchBackup).decode(d.delimited(), borrow))
+		case 697:
+			v, ok := m.Op.(*Request_PurgeBackup)
+			if !ok {
+				v = new(Request_PurgeBackup)
+				m.Op = v
+			}
+			d.check(orNew(&v.PurgeBackup).decode(d.delimited(), borrow))
 		case 520:
 			v, ok := m.Op.(*Request_Erase)
 			if !ok {
@@ -815,6 +829,8 @@ func (m *Response) decode(data []byte, borrow bool) error {
 			m.SenderAhead = d.varint() != 0
 		case 771:
 			m.Kept = d.varint() != 0
+		case 1107:
+			m.LeadsAnother = d.varint() != 0
 		case 104:
 			m.Gateway = d.varint() != 0
 		case 105:
@@ -1001,6 +1017,13 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.SliceCount).decode(d.delimited(), borrow))
+		case 341:
+			v, ok := m.Result.(*Response_CacheResult)
+			if !ok {
+				v = new(Response_CacheResult)
+				m.Result = v
+			}
+			d.check(orNew(&v.CacheResult).decode(d.delimited(), borrow))
 		case 1100:
 			v, ok := m.Result.(*Response_Draft)
 			if !ok {
@@ -1155,6 +1178,13 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.BackupFindings).decode(d.delimited(), borrow))
+		case 697:
+			v, ok := m.Result.(*Response_PurgedFiles)
+			if !ok {
+				v = new(Response_PurgedFiles)
+				m.Result = v
+			}
+			d.check(orNew(&v.PurgedFiles).decode(d.delimited(), borrow))
 		case 500:
 			v, ok := m.Result.(*Response_Recoveries)
 			if !ok {
@@ -1231,6 +1261,10 @@ func (m *FindLeader) decode(data []byte, borrow bool) error {
 		switch d.field {
 		case 1:
 			m.Key = d.bytes()
+		case 2:
+			for end := unpack(&d, wireVarint, &m.Others); d.before(end); {
+				m.Others = append(m.Others, d.varint())
+			}
 		default:
 			d.unknown(&m.unknownFields)
 		}

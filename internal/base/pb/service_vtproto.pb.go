@@ -530,6 +530,15 @@ func (m *Request_CountSlice) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_UseCache) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_UseCache)(nil)
+	}
+	r := new(Request_UseCache)
+	r.UseCache = m.UseCache.CloneVT()
+	return r
+}
+
 func (m *Request_PutDraft) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_PutDraft)(nil)
@@ -908,6 +917,15 @@ func (m *Request_SearchBackup) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_PurgeBackup) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_PurgeBackup)(nil)
+	}
+	r := new(Request_PurgeBackup)
+	r.PurgeBackup = m.PurgeBackup.CloneVT()
+	return r
+}
+
 func (m *Request_Erase) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Erase)(nil)
@@ -1013,6 +1031,7 @@ func (m *Response) CloneVT() *Response {
 	r.Date = m.Date
 	r.SenderAhead = m.SenderAhead
 	r.Kept = m.Kept
+	r.LeadsAnother = m.LeadsAnother
 	r.Gateway = m.Gateway
 	r.HiddenErasures = m.HiddenErasures
 	r.TookUs = m.TookUs
@@ -1285,6 +1304,15 @@ func (m *Response_SliceCount) CloneVT() isResponse_Result {
 	return r
 }
 
+func (m *Response_CacheResult) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_CacheResult)(nil)
+	}
+	r := new(Response_CacheResult)
+	r.CacheResult = m.CacheResult.CloneVT()
+	return r
+}
+
 func (m *Response_Draft) CloneVT() isResponse_Result {
 	if m == nil {
 		return (*Response_Draft)(nil)
@@ -1483,6 +1511,15 @@ func (m *Response_BackupFindings) CloneVT() isResponse_Result {
 	return r
 }
 
+func (m *Response_PurgedFiles) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_PurgedFiles)(nil)
+	}
+	r := new(Response_PurgedFiles)
+	r.PurgedFiles = m.PurgedFiles.CloneVT()
+	return r
+}
+
 func (m *Response_Recoveries) CloneVT() isResponse_Result {
 	if m == nil {
 		return (*Response_Recoveries)(nil)
@@ -1568,6 +1605,11 @@ func (m *FindLeader) CloneVT() *FindLeader {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Key = tmpBytes
+	}
+	if rhs := m.Others; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Others = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3314,6 +3356,27 @@ func (m *Request_CountSlice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_UseCache) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_UseCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UseCache != nil {
+		size, err := m.UseCache.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_SavePreview) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3713,6 +3776,27 @@ func (m *Request_SearchBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_PurgeBackup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PurgeBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PurgeBackup != nil {
+		size, err := m.PurgeBackup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_CancelTxn) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4053,6 +4137,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.LeadsAnother {
+		i--
+		if m.LeadsAnother {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x45
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.Kept {
 		i--
@@ -4925,6 +5021,27 @@ func (m *Response_SliceCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_CacheResult) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_CacheResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CacheResult != nil {
+		size, err := m.CacheResult.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x15
+		i--
+		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response_SavedPreview) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5153,6 +5270,27 @@ func (m *Response_BackupFindings) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_PurgedFiles) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_PurgedFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PurgedFiles != nil {
+		size, err := m.PurgedFiles.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xca
 	}
 	return len(dAtA) - i, nil
 }
@@ -5417,6 +5555,26 @@ func (m *FindLeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Others) > 0 {
+		var pksize2 int
+		for _, num := range m.Others {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Others {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Key) > 0 {
 		i -= len(m.Key)
@@ -6450,6 +6608,18 @@ func (m *Request_CountSlice) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_UseCache) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UseCache != nil {
+		l = m.UseCache.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_SavePreview) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6674,6 +6844,18 @@ func (m *Request_SearchBackup) SizeVT() (n int) {
 	_ = l
 	if m.SearchBackup != nil {
 		l = m.SearchBackup.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_PurgeBackup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PurgeBackup != nil {
+		l = m.PurgeBackup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6907,6 +7089,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenErasures))
 	}
 	if m.Kept {
+		n += 3
+	}
+	if m.LeadsAnother {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7336,6 +7521,18 @@ func (m *Response_SliceCount) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Response_CacheResult) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CacheResult != nil {
+		l = m.CacheResult.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response_SavedPreview) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7468,6 +7665,18 @@ func (m *Response_BackupFindings) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Response_PurgedFiles) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PurgedFiles != nil {
+		l = m.PurgedFiles.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response_Draft) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7585,6 +7794,13 @@ func (m *FindLeader) SizeVT() (n int) {
 	l = len(m.Key)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Others) > 0 {
+		l = 0
+		for _, e := range m.Others {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n

@@ -23,8 +23,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// CountSlice has a node count the transactions of a rewind that committed in (after, up_to]. The node keeps nothing, and
-// the answer depends only on history, so any node may be asked, any number of times. The answer is a SliceCount.
+// CountSlice has a node count the transactions of a rewind that committed in (after, up_to]. The totals depend only on
+// history, so any node may be asked, any number of times. The answer is a SliceCount.
 type CountSlice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	To    int64                  `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -45,7 +45,10 @@ type CountSlice struct {
 	// Only writes at the wanted timestamps are counted.
 	OnlyWanted bool `protobuf:"varint,11,opt,name=only_wanted,json=onlyWanted,proto3" json:"only_wanted,omitempty"`
 	// The sender's routes for the sources, each as in LookupResult.packed. They are hints that spare the node its lookups.
-	Routes        [][]byte `protobuf:"bytes,460,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes [][]byte `protobuf:"bytes,460,rep,name=routes,proto3" json:"routes,omitempty"`
+	// The node is to cache where every transaction wrote, and with cache_entries their entries too. These need cluster version 6.
+	Cache         bool `protobuf:"varint,14,opt,name=cache,proto3" json:"cache,omitempty"`
+	CacheEntries  bool `protobuf:"varint,15,opt,name=cache_entries,json=cacheEntries,proto3" json:"cache_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +167,20 @@ func (x *CountSlice) GetRoutes() [][]byte {
 	return nil
 }
 
+func (x *CountSlice) GetCache() bool {
+	if x != nil {
+		return x.Cache
+	}
+	return false
+}
+
+func (x *CountSlice) GetCacheEntries() bool {
+	if x != nil {
+		return x.CacheEntries
+	}
+	return false
+}
+
 type SliceCount struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The transactions that the rewind concerns, and those of them that are to return.
@@ -180,7 +197,10 @@ type SliceCount struct {
 	WhenShortLeaving *SliceCount_Period `protobuf:"bytes,8,opt,name=when_short_leaving,json=whenShortLeaving,proto3" json:"when_short_leaving,omitempty"`
 	Finds            []*SliceCount_Find `protobuf:"bytes,9,rep,name=finds,proto3" json:"finds,omitempty"`
 	// A source with remains has lost some of its history.
-	LeftGone      bool `protobuf:"varint,10,opt,name=left_gone,json=leftGone,proto3" json:"left_gone,omitempty"`
+	LeftGone bool `protobuf:"varint,10,opt,name=left_gone,json=leftGone,proto3" json:"left_gone,omitempty"`
+	// If the slice has been cached, its id there and the node.
+	Cached        uint64 `protobuf:"fixed64,12,opt,name=cached,proto3" json:"cached,omitempty"`
+	Node          uint32 `protobuf:"varint,13,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,19 +305,211 @@ func (x *SliceCount) GetLeftGone() bool {
 	return false
 }
 
+func (x *SliceCount) GetCached() uint64 {
+	if x != nil {
+		return x.Cached
+	}
+	return 0
+}
+
+func (x *SliceCount) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+// UseCache asks a node's cache of censuses, which may lose anything at any time. An id is a hash of what it names, so an answer
+// is never out of date. The answer is a CacheResult. It needs cluster version 6.
+type UseCache struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The To of the rewind, and the timestamp of the round of its plan. What a round has cached stays and goes together.
+	To int64 `protobuf:"varint,1,opt,name=to,proto3" json:"to,omitempty"`
+	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	// Caches a page.
+	Put *UseCache_Page `protobuf:"bytes,3,opt,name=put,proto3" json:"put,omitempty"`
+	// Or asks for these pages' writes in (after, up_to], and if there are wanted_times, only for those with these timestamps.
+	Pages []uint64 `protobuf:"fixed64,4,rep,packed,name=pages,proto3" json:"pages,omitempty"`
+	After int64    `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
+	UpTo  int64    `protobuf:"varint,6,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
+	// Or asks this slice for the entries and the finds of some transactions, as in CountSlice.
+	Slice         uint64   `protobuf:"fixed64,7,opt,name=slice,proto3" json:"slice,omitempty"`
+	Wanted        []uint64 `protobuf:"fixed64,8,rep,packed,name=wanted,proto3" json:"wanted,omitempty"`
+	WantedTimes   []int64  `protobuf:"fixed64,9,rep,packed,name=wanted_times,json=wantedTimes,proto3" json:"wanted_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseCache) Reset() {
+	*x = UseCache{}
+	mi := &file_slices_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseCache) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseCache) ProtoMessage() {}
+
+func (x *UseCache) ProtoReflect() protoreflect.Message {
+	mi := &file_slices_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseCache.ProtoReflect.Descriptor instead.
+func (*UseCache) Descriptor() ([]byte, []int) {
+	return file_slices_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UseCache) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *UseCache) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *UseCache) GetPut() *UseCache_Page {
+	if x != nil {
+		return x.Put
+	}
+	return nil
+}
+
+func (x *UseCache) GetPages() []uint64 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *UseCache) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *UseCache) GetUpTo() int64 {
+	if x != nil {
+		return x.UpTo
+	}
+	return 0
+}
+
+func (x *UseCache) GetSlice() uint64 {
+	if x != nil {
+		return x.Slice
+	}
+	return 0
+}
+
+func (x *UseCache) GetWanted() []uint64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return nil
+}
+
+func (x *UseCache) GetWantedTimes() []int64 {
+	if x != nil {
+		return x.WantedTimes
+	}
+	return nil
+}
+
+// CacheResult lacks whatever the node has lost, or has no room for.
+type CacheResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The id of the page that was put.
+	Id            uint64           `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Pages         []*UseCache_Page `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	Count         *SliceCount      `protobuf:"bytes,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheResult) Reset() {
+	*x = CacheResult{}
+	mi := &file_slices_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheResult) ProtoMessage() {}
+
+func (x *CacheResult) ProtoReflect() protoreflect.Message {
+	mi := &file_slices_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheResult.ProtoReflect.Descriptor instead.
+func (*CacheResult) Descriptor() ([]byte, []int) {
+	return file_slices_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CacheResult) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *CacheResult) GetPages() []*UseCache_Page {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *CacheResult) GetCount() *SliceCount {
+	if x != nil {
+		return x.Count
+	}
+	return nil
+}
+
 // Source is some spans whose census the node must read, with these fields of a ChainsQuery.
 type CountSlice_Source struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	Tally         bool                   `protobuf:"varint,2,opt,name=tally,proto3" json:"tally,omitempty"`
-	Remains       bool                   `protobuf:"varint,3,opt,name=remains,proto3" json:"remains,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Spans   []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Tally   bool                   `protobuf:"varint,2,opt,name=tally,proto3" json:"tally,omitempty"`
+	Remains bool                   `protobuf:"varint,3,opt,name=remains,proto3" json:"remains,omitempty"`
+	// The keys of these pages need not be read from the ranges, if their nodes still have them. It needs cluster version 6.
+	Cached        []*CountSlice_CachedPages `protobuf:"bytes,4,rep,name=cached,proto3" json:"cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CountSlice_Source) Reset() {
 	*x = CountSlice_Source{}
-	mi := &file_slices_proto_msgTypes[2]
+	mi := &file_slices_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +521,7 @@ func (x *CountSlice_Source) String() string {
 func (*CountSlice_Source) ProtoMessage() {}
 
 func (x *CountSlice_Source) ProtoReflect() protoreflect.Message {
-	mi := &file_slices_proto_msgTypes[2]
+	mi := &file_slices_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,6 +558,66 @@ func (x *CountSlice_Source) GetRemains() bool {
 	return false
 }
 
+func (x *CountSlice_Source) GetCached() []*CountSlice_CachedPages {
+	if x != nil {
+		return x.Cached
+	}
+	return nil
+}
+
+// CachedPages are some pages' censuses in one node's cache.
+type CountSlice_CachedPages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Ids           []uint64               `protobuf:"fixed64,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountSlice_CachedPages) Reset() {
+	*x = CountSlice_CachedPages{}
+	mi := &file_slices_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountSlice_CachedPages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountSlice_CachedPages) ProtoMessage() {}
+
+func (x *CountSlice_CachedPages) ProtoReflect() protoreflect.Message {
+	mi := &file_slices_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountSlice_CachedPages.ProtoReflect.Descriptor instead.
+func (*CountSlice_CachedPages) Descriptor() ([]byte, []int) {
+	return file_slices_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *CountSlice_CachedPages) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *CountSlice_CachedPages) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // Period encloses some timestamps. Its last is 0 if there are none.
 type SliceCount_Period struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +629,7 @@ type SliceCount_Period struct {
 
 func (x *SliceCount_Period) Reset() {
 	*x = SliceCount_Period{}
-	mi := &file_slices_proto_msgTypes[3]
+	mi := &file_slices_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -369,7 +641,7 @@ func (x *SliceCount_Period) String() string {
 func (*SliceCount_Period) ProtoMessage() {}
 
 func (x *SliceCount_Period) ProtoReflect() protoreflect.Message {
-	mi := &file_slices_proto_msgTypes[3]
+	mi := &file_slices_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -412,7 +684,7 @@ type SliceCount_Find struct {
 
 func (x *SliceCount_Find) Reset() {
 	*x = SliceCount_Find{}
-	mi := &file_slices_proto_msgTypes[4]
+	mi := &file_slices_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +696,7 @@ func (x *SliceCount_Find) String() string {
 func (*SliceCount_Find) ProtoMessage() {}
 
 func (x *SliceCount_Find) ProtoReflect() protoreflect.Message {
-	mi := &file_slices_proto_msgTypes[4]
+	mi := &file_slices_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,13 +740,66 @@ func (x *SliceCount_Find) GetPrints() []uint32 {
 	return nil
 }
 
+// Page is the census of all the keys in a span, with only Census.writes.
+type UseCache_Page struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Writes        []byte                 `protobuf:"bytes,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UseCache_Page) Reset() {
+	*x = UseCache_Page{}
+	mi := &file_slices_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UseCache_Page) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UseCache_Page) ProtoMessage() {}
+
+func (x *UseCache_Page) ProtoReflect() protoreflect.Message {
+	mi := &file_slices_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UseCache_Page.ProtoReflect.Descriptor instead.
+func (*UseCache_Page) Descriptor() ([]byte, []int) {
+	return file_slices_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *UseCache_Page) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *UseCache_Page) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 var File_slices_proto protoreflect.FileDescriptor
 
 const file_slices_proto_rawDesc = "" +
 	"\n" +
 	"\fslices.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\n" +
-	"rule.proto\"\xaf\x03\n" +
+	"rule.proto\"\xe4\x04\n" +
 	"\n" +
 	"CountSlice\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
@@ -490,11 +815,17 @@ const file_slices_proto_rawDesc = "" +
 	" \x03(\x10R\vwantedTimes\x12\x1f\n" +
 	"\vonly_wanted\x18\v \x01(\bR\n" +
 	"onlyWanted\x12\x17\n" +
-	"\x06routes\x18\xcc\x03 \x03(\fR\x06routes\x1a\\\n" +
+	"\x06routes\x18\xcc\x03 \x03(\fR\x06routes\x12\x14\n" +
+	"\x05cache\x18\x0e \x01(\bR\x05cache\x12#\n" +
+	"\rcache_entries\x18\x0f \x01(\bR\fcacheEntries\x1a\x94\x01\n" +
 	"\x06Source\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05tally\x18\x02 \x01(\bR\x05tally\x12\x18\n" +
-	"\aremains\x18\x03 \x01(\bR\aremains\"\xc7\x04\n" +
+	"\aremains\x18\x03 \x01(\bR\aremains\x126\n" +
+	"\x06cached\x18\x04 \x03(\v2\x1e.ebb.v1.CountSlice.CachedPagesR\x06cached\x1a3\n" +
+	"\vCachedPages\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x06R\x03idsJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xf9\x04\n" +
 	"\n" +
 	"SliceCount\x12\x1c\n" +
 	"\tconcerned\x18\x01 \x01(\x04R\tconcerned\x12\x1c\n" +
@@ -508,7 +839,9 @@ const file_slices_proto_rawDesc = "" +
 	"\x12when_short_leaving\x18\b \x01(\v2\x19.ebb.v1.SliceCount.PeriodR\x10whenShortLeaving\x12-\n" +
 	"\x05finds\x18\t \x03(\v2\x17.ebb.v1.SliceCount.FindR\x05finds\x12\x1b\n" +
 	"\tleft_gone\x18\n" +
-	" \x01(\bR\bleftGone\x1a2\n" +
+	" \x01(\bR\bleftGone\x12\x16\n" +
+	"\x06cached\x18\f \x01(\x06R\x06cached\x12\x12\n" +
+	"\x04node\x18\r \x01(\rR\x04node\x1a2\n" +
 	"\x06Period\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x1al\n" +
@@ -516,7 +849,24 @@ const file_slices_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x12\n" +
 	"\x04part\x18\x03 \x01(\rR\x04part\x12\x16\n" +
-	"\x06prints\x18\x04 \x03(\aR\x06printsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06prints\x18\x04 \x03(\aR\x06printsJ\x04\b\v\x10\f\"\xa7\x02\n" +
+	"\bUseCache\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12'\n" +
+	"\x03put\x18\x03 \x01(\v2\x15.ebb.v1.UseCache.PageR\x03put\x12\x14\n" +
+	"\x05pages\x18\x04 \x03(\x06R\x05pages\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x03R\x05after\x12\x13\n" +
+	"\x05up_to\x18\x06 \x01(\x03R\x04upTo\x12\x14\n" +
+	"\x05slice\x18\a \x01(\x06R\x05slice\x12\x16\n" +
+	"\x06wanted\x18\b \x03(\x06R\x06wanted\x12!\n" +
+	"\fwanted_times\x18\t \x03(\x10R\vwantedTimes\x1a@\n" +
+	"\x04Page\x12 \n" +
+	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\fR\x06writes\"t\n" +
+	"\vCacheResult\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12+\n" +
+	"\x05pages\x18\x02 \x03(\v2\x15.ebb.v1.UseCache.PageR\x05pages\x12(\n" +
+	"\x05count\x18\x03 \x01(\v2\x12.ebb.v1.SliceCountR\x05countB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_slices_proto_rawDescOnce sync.Once
@@ -530,30 +880,39 @@ func file_slices_proto_rawDescGZIP() []byte {
 	return file_slices_proto_rawDescData
 }
 
-var file_slices_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_slices_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_slices_proto_goTypes = []any{
-	(*CountSlice)(nil),        // 0: ebb.v1.CountSlice
-	(*SliceCount)(nil),        // 1: ebb.v1.SliceCount
-	(*CountSlice_Source)(nil), // 2: ebb.v1.CountSlice.Source
-	(*SliceCount_Period)(nil), // 3: ebb.v1.SliceCount.Period
-	(*SliceCount_Find)(nil),   // 4: ebb.v1.SliceCount.Find
-	(*Rule)(nil),              // 5: ebb.v1.Rule
-	(*Span)(nil),              // 6: ebb.v1.Span
+	(*CountSlice)(nil),             // 0: ebb.v1.CountSlice
+	(*SliceCount)(nil),             // 1: ebb.v1.SliceCount
+	(*UseCache)(nil),               // 2: ebb.v1.UseCache
+	(*CacheResult)(nil),            // 3: ebb.v1.CacheResult
+	(*CountSlice_Source)(nil),      // 4: ebb.v1.CountSlice.Source
+	(*CountSlice_CachedPages)(nil), // 5: ebb.v1.CountSlice.CachedPages
+	(*SliceCount_Period)(nil),      // 6: ebb.v1.SliceCount.Period
+	(*SliceCount_Find)(nil),        // 7: ebb.v1.SliceCount.Find
+	(*UseCache_Page)(nil),          // 8: ebb.v1.UseCache.Page
+	(*Rule)(nil),                   // 9: ebb.v1.Rule
+	(*Span)(nil),                   // 10: ebb.v1.Span
 }
 var file_slices_proto_depIdxs = []int32{
-	5, // 0: ebb.v1.CountSlice.rule:type_name -> ebb.v1.Rule
-	2, // 1: ebb.v1.CountSlice.sources:type_name -> ebb.v1.CountSlice.Source
-	3, // 2: ebb.v1.SliceCount.uncounted:type_name -> ebb.v1.SliceCount.Period
-	3, // 3: ebb.v1.SliceCount.when_short:type_name -> ebb.v1.SliceCount.Period
-	3, // 4: ebb.v1.SliceCount.when_short_leaving:type_name -> ebb.v1.SliceCount.Period
-	4, // 5: ebb.v1.SliceCount.finds:type_name -> ebb.v1.SliceCount.Find
-	6, // 6: ebb.v1.CountSlice.Source.spans:type_name -> ebb.v1.Span
-	6, // 7: ebb.v1.SliceCount.Find.span:type_name -> ebb.v1.Span
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	9,  // 0: ebb.v1.CountSlice.rule:type_name -> ebb.v1.Rule
+	4,  // 1: ebb.v1.CountSlice.sources:type_name -> ebb.v1.CountSlice.Source
+	6,  // 2: ebb.v1.SliceCount.uncounted:type_name -> ebb.v1.SliceCount.Period
+	6,  // 3: ebb.v1.SliceCount.when_short:type_name -> ebb.v1.SliceCount.Period
+	6,  // 4: ebb.v1.SliceCount.when_short_leaving:type_name -> ebb.v1.SliceCount.Period
+	7,  // 5: ebb.v1.SliceCount.finds:type_name -> ebb.v1.SliceCount.Find
+	8,  // 6: ebb.v1.UseCache.put:type_name -> ebb.v1.UseCache.Page
+	8,  // 7: ebb.v1.CacheResult.pages:type_name -> ebb.v1.UseCache.Page
+	1,  // 8: ebb.v1.CacheResult.count:type_name -> ebb.v1.SliceCount
+	10, // 9: ebb.v1.CountSlice.Source.spans:type_name -> ebb.v1.Span
+	5,  // 10: ebb.v1.CountSlice.Source.cached:type_name -> ebb.v1.CountSlice.CachedPages
+	10, // 11: ebb.v1.SliceCount.Find.span:type_name -> ebb.v1.Span
+	10, // 12: ebb.v1.UseCache.Page.span:type_name -> ebb.v1.Span
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_slices_proto_init() }
@@ -569,7 +928,7 @@ func file_slices_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_slices_proto_rawDesc), len(file_slices_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,6 +37,10 @@ func (m *CountSlice) decode(data []byte, borrow bool) error {
 			m.OnlyWanted = d.varint() != 0
 		case 460:
 			m.Routes = append(m.Routes, d.bytes())
+		case 14:
+			m.Cache = d.varint() != 0
+		case 15:
+			m.CacheEntries = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -56,6 +60,27 @@ func (m *CountSlice_Source) decode(data []byte, borrow bool) error {
 			m.Tally = d.varint() != 0
 		case 3:
 			m.Remains = d.varint() != 0
+		case 4:
+			d.check(appendNew(&m.Cached).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *CountSlice_CachedPages) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *CountSlice_CachedPages) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *CountSlice_CachedPages) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Node = uint32(d.varint())
+		case 2:
+			for end := unpack(&d, wireFixed64, &m.Ids); d.before(end); {
+				m.Ids = append(m.Ids, d.fixed64())
+			}
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -89,6 +114,10 @@ func (m *SliceCount) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Finds).decode(d.delimited(), borrow))
 		case 10:
 			m.LeftGone = d.varint() != 0
+		case 12:
+			m.Cached = d.fixed64()
+		case 13:
+			m.Node = uint32(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -129,6 +158,79 @@ func (m *SliceCount_Find) decode(data []byte, borrow bool) error {
 			for end := unpack(&d, wireFixed32, &m.Prints); d.before(end); {
 				m.Prints = append(m.Prints, d.fixed32())
 			}
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *UseCache) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *UseCache) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *UseCache) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.To = int64(d.varint())
+		case 2:
+			m.At = int64(d.varint())
+		case 3:
+			d.check(orNew(&m.Put).decode(d.delimited(), borrow))
+		case 4:
+			for end := unpack(&d, wireFixed64, &m.Pages); d.before(end); {
+				m.Pages = append(m.Pages, d.fixed64())
+			}
+		case 5:
+			m.After = int64(d.varint())
+		case 6:
+			m.UpTo = int64(d.varint())
+		case 7:
+			m.Slice = d.fixed64()
+		case 8:
+			for end := unpack(&d, wireFixed64, &m.Wanted); d.before(end); {
+				m.Wanted = append(m.Wanted, d.fixed64())
+			}
+		case 9:
+			for end := unpack(&d, wireFixed64, &m.WantedTimes); d.before(end); {
+				m.WantedTimes = append(m.WantedTimes, int64(d.fixed64()))
+			}
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *UseCache_Page) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *UseCache_Page) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *UseCache_Page) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(orNew(&m.Span).decode(d.delimited(), borrow))
+		case 2:
+			m.Writes = d.bytes()
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *CacheResult) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *CacheResult) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *CacheResult) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Id = d.fixed64()
+		case 2:
+			d.check(appendNew(&m.Pages).decode(d.delimited(), borrow))
+		case 3:
+			d.check(orNew(&m.Count).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

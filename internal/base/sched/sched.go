@@ -77,6 +77,25 @@ func Parallel(rt Runtime, n, width int, f func(i int)) {
 	others.Wait()
 }
 
+// FirstError is Parallel for work that may fail. The first error, which it returns, cancels the calls under way, and no more begin.
+func FirstError(ctx context.Context, rt Runtime, n, width int, f func(ctx context.Context, i int) error) error {
+	ctx, cancel := rt.WithCancel(ctx)
+	defer cancel()
+	var first atomic.Pointer[error]
+	Parallel(rt, n, width, func(i int) {
+		if first.Load() != nil {
+			return
+		}
+		if err := f(ctx, i); err != nil && first.CompareAndSwap(nil, &err) {
+			cancel()
+		}
+	})
+	if err := first.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // Group counts running tasks so that one owner can wait for them.
 type Group struct {
 	rt      Runtime

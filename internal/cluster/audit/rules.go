@@ -91,7 +91,8 @@ func init() {
 	logChange[pb.Request_DropUser]((*pb.Request).GetDropUser, named[*pb.DropUser]("user remove"))
 	logChange[pb.Request_Configure]((*pb.Request).GetConfigure, func(c *pb.Configure) change {
 		return inRecords("settings", settings(c.GetSettings()), list("always leave", c.GetAlwaysLeave(), quote), list("stop leaving", c.GetStopLeaving(), quote),
-			list("counters", c.GetCounters(), quote), list("stop counting", c.GetStopCounting(), quote), when(c.GetNoCounters(), "no counters"))
+			list("counters", c.GetCounters(), quote), list("stop counting", c.GetStopCounting(), quote), when(c.GetNoCounters(), "no counters"),
+			list("together", c.GetTogether(), quote), list("stop together", c.GetStopTogether(), quote))
 	})
 	logChange[pb.Request_SetBackup]((*pb.Request).GetSetBackup, func(b *pb.SetBackup) change {
 		return inRecords("backup "+lower(b.GetAction()), place(b.GetUrl()), when(b.GetFull(), "full"),
@@ -133,7 +134,7 @@ func init() {
 		return inRecords("node maintenance", period("for", m.GetDuration()), when(m.GetDuration() == 0, "end"), nodes("nodes", m.GetNodes()...))
 	})
 	logChange[pb.Request_Trust](func(req *pb.Request) *pb.Request { return req }, func(req *pb.Request) change {
-		return outside("node trust", req.GetTrust().GetLife(), when(req.Node != 0, nodes("node", req.Node)), nodes("stopped", req.GetTrust().GetStopped()...))
+		return outside("node trust", req.GetTrust().GetIncarnation(), when(req.Node != 0, nodes("node", req.Node)), nodes("stopped", req.GetTrust().GetStopped()...))
 	})
 	logChange[pb.Request_Split]((*pb.Request).GetSplit, func(s *pb.Split) change {
 		return change{action: "split", details: quote(s.GetKey()), outside: true, patient: true}

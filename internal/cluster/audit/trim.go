@@ -49,8 +49,8 @@ func classOf(e *pb.AuditEntry) int { return int(min(e.Count, 1)) }
 
 func sizeOf(e *pb.AuditEntry) int { return e.SizeVT() + keyBytes }
 
-// group is the entries of one user and action, newest first, without their text.
-type group struct {
+// bucket is the entries of one user and action, newest first, without their text.
+type bucket struct {
 	topic
 	entries []*pb.AuditEntry
 	sizes   []int // of those that are to stay
@@ -81,14 +81,14 @@ func (t *Trimmer) Trim(ctx context.Context, now int64) error {
 }
 
 func (t *Trimmer) survey(ctx context.Context, now int64) error {
-	var classes [2][]*group
-	groups := map[topic]*group{}
+	var classes [2][]*bucket
+	buckets := map[topic]*bucket{}
 	err := t.each(ctx, 0, func(e *pb.AuditEntry) {
 		bare, about := &pb.AuditEntry{Id: e.Id, At: e.At, Call: e.Call}, topic{user: e.User, action: e.Action}
-		g := groups[about]
+		g := buckets[about]
 		if g == nil {
-			g = &group{topic: about}
-			groups[about], classes[classOf(e)] = g, append(classes[classOf(e)], g)
+			g = &bucket{topic: about}
+			buckets[about], classes[classOf(e)] = g, append(classes[classOf(e)], g)
 		}
 		g.entries, g.sizes, g.bytes = append(g.entries, bare), append(g.sizes, sizeOf(e)), g.bytes+sizeOf(e)
 	})
@@ -103,17 +103,17 @@ func (t *Trimmer) survey(ctx context.Context, now int64) error {
 	return err
 }
 
-// makeRoom shortens the groups' sizes. It frees an eighth more than it must, so that the next survey is not due at once.
-func (t *Trimmer) makeRoom(groups []*group) {
+// makeRoom shortens the buckets' sizes. It frees an eighth more than it must, so that the next survey is not due at once.
+func (t *Trimmer) makeRoom(buckets []*bucket) {
 	total := 0
-	for _, g := range groups {
+	for _, g := range buckets {
 		total += g.bytes
 	}
 	if total <= t.Room {
 		return
 	}
 	for total > t.Room-t.Room/8 {
-		g := slices.MaxFunc(groups, func(a, b *group) int { return cmp.Compare(a.bytes, b.bytes) })
+		g := slices.MaxFunc(buckets, func(a, b *bucket) int { return cmp.Compare(a.bytes, b.bytes) })
 		last := len(g.sizes) - 1
 		total, g.bytes, g.sizes = total-g.sizes[last], g.bytes-g.sizes[last], g.sizes[:last]
 	}

@@ -47,8 +47,42 @@ type Destination struct {
 	rt    sched.Runtime
 	store object.Store
 	url   string
-	// If trouble is set, calls are tried until their context ends, and it gets the outcome of each try.
-	trouble *atomic.Pointer[error]
+	// patience is nil if a call is given up after a few tries.
+	patience *Patience
+	// erased has the keys that its reader leaves out. It cannot read the blocks of a file from which any other has been purged.
+	erased []*pb.Span
+}
+
+// Patience has the calls to a store tried until their context ends, once one has been answered.
+// Until then they are given up soon, so that a wrong address is reported at once.
+type Patience struct {
+	reached atomic.Bool
+	// latest is the outcome of the latest try.
+	latest atomic.Pointer[error]
+}
+
+// With returns the destination with its calls under p.
+func (d Destination) With(p *Patience) Destination {
+	d.patience = p
+	return d
+}
+
+// Trouble returns why the latest try failed, if that may pass.
+func (p *Patience) Trouble() string {
+	if err := p.latest.Load(); err != nil && pb.Is(*err, pb.Code_UNAVAILABLE) {
+		return (*err).Error()
+	}
+	return ""
+}
+
+// outlasts notes the outcome of a try, and reports whether a failure is waited out.
+func (p *Patience) outlasts(err error) bool {
+	if p == nil {
+		return false
+	} else if p.latest.Store(&err); err == nil {
+		p.reached.Store(true)
+	}
+	return p.reached.Load()
 }
 
 // Open returns the destination at a URL. A nil opener allows none.
@@ -88,14 +122,22 @@ func encode(m marshaler) []byte {
 	return data
 }
 
-func (d Destination) writeSealed(ctx context.Context, name string, m marshaler) error {
+func seal(m marshaler) []byte {
 	data := append(append([]byte(magic), format), encode(m)...)
-	data = binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
-	return d.put(ctx, name, data)
+	return binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
+}
+
+func (d Destination) writeSealed(ctx context.Context, name string, m marshaler) error {
+	return d.put(ctx, name, seal(m))
 }
 
 func (d Destination) put(ctx context.Context, name string, data []byte) error {
 	_, err := retry(ctx, d, name, func(ctx context.Context) (bool, error) { return true, object.Put(ctx, d.store, name, data) })
+	return err
+}
+
+func (d Destination) removeAll(ctx context.Context, folder string) error {
+	_, err := retry(ctx, d, folder, func(ctx context.Context) (bool, error) { return true, d.store.RemoveAll(ctx, folder) })
 	return err
 }
 
@@ -104,6 +146,10 @@ func (d Destination) readSealed(ctx context.Context, name string, m pb.Stored) e
 	if err != nil {
 		return err
 	}
+	return d.unseal(name, data, m)
+}
+
+func (d Destination) unseal(name string, data []byte, m pb.Stored) error {
 	end := len(data) - 8
 	if end <= len(magic) || !bytes.HasPrefix(data, []byte(magic)) || binary.BigEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
 		return d.damaged(name, "has been cut short or altered")

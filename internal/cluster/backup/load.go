@@ -27,7 +27,7 @@ type Loader struct {
 	Version uint32
 
 	done, bytes atomic.Uint64
-	trouble     atomic.Pointer[error]
+	patience    Patience
 	files       *store.Restoring
 	// chain has only the files that this node needs.
 	chain []*pb.BackupManifest
@@ -35,17 +35,15 @@ type Loader struct {
 
 // Progress may be called at any time.
 func (l *Loader) Progress() *pb.RestoreProgress {
-	p := &pb.RestoreProgress{ReplicasDone: l.done.Load(), Bytes: l.bytes.Load()}
-	if err := l.trouble.Load(); err != nil && *err != nil {
-		p.Trouble = (*err).Error()
-	}
-	return p
+	return &pb.RestoreProgress{ReplicasDone: l.done.Load(), Bytes: l.bytes.Load(), Trouble: l.patience.Trouble()}
 }
 
 // Load durably creates the replicas of some ranges in an empty store folder. After an error that folder must be emptied.
 // It waits out any outage of the store, since giving up would lose hours of work.
 func (l *Loader) Load(ctx context.Context, cfg store.Config, ranges []*pb.Range) (err error) {
-	l.From.trouble = &l.trouble
+	l.patience.reached.Store(true) // by the node that made the plan
+	l.From = l.From.With(&l.patience)
+	l.From.erased = l.Source.Erased
 	var own []*pb.Span
 	for _, r := range ranges {
 		if r.Id != pb.MetaRange {

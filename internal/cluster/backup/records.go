@@ -59,6 +59,9 @@ func (c *coordinator) addRecords(m, base *pb.BackupManifest, ranges []*pb.Range)
 	if err != nil {
 		return err
 	}
+	erasures, end := c.beginWrite()
+	defer end()
+	strip(&pb.BackupBlock{Records: records}, erasures)
 	w := c.to.newFile(ctx, m.Id, c.cfg.Node, c.cfg.Clock.Now())
 	defer w.abort()
 	for rest := slices.Concat(records, splits.Records); len(rest) > 0; {

@@ -24,23 +24,11 @@ const (
 
 // Read serves ReadBackup.
 func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, error) {
-	from, err := j.open(req.Url)
+	from, p, err := j.readPage(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	// A chain that has expired since it was found is read for as long as its files last. They never change, so the rows are right.
-	if _, err := j.holdForRead(ctx, from.url, req.At); err != nil {
-		return nil, err
-	}
-	erased, err := j.erasedFrom(ctx, from)
-	if err != nil {
-		return nil, err
-	}
-	p := &rowPage{spans: keys.Subtract(req.Spans, erased), at: req.At, room: j.pageRoom()}
-	if err := p.addFiles(ctx, from, req.Files); err != nil {
-		return nil, err
-	}
-	out := &pb.BackupRows{Resume: p.end, Erased: keys.Common(erased, req.Spans)}
+	out := &pb.BackupRows{Resume: p.end, Erased: keys.Common(from.erased, req.Spans)}
 	if req.Later != nil {
 		if err := j.readLater(ctx, from, req, out); err != nil {
 			return nil, err
@@ -52,6 +40,37 @@ func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, er
 		}
 	}
 	return out, nil
+}
+
+// DeletedCounters returns the first of the counters that were deleted at a moment, each with the number that it kept.
+// If resume is set, the keys from that one on have not been read.
+func (j *Jobs) DeletedCounters(ctx context.Context, req *pb.ReadBackup) (found []*pb.KeyVersion, resume []byte, _ error) {
+	_, p, err := j.readPage(ctx, req)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, v := range p.versions {
+		if keys.Remembers(v.exists, v.value) {
+			found = append(found, &pb.KeyVersion{Key: v.key, At: v.at, Value: v.value})
+		}
+	}
+	return found, p.end, nil
+}
+
+// readPage reads the first keys of a request that have not been erased.
+func (j *Jobs) readPage(ctx context.Context, req *pb.ReadBackup) (from Destination, p *rowPage, err error) {
+	if from, err = j.open(req.Url); err != nil {
+		return from, nil, err
+	}
+	// A chain that has expired since it was found is read for as long as its files last. Only erased keys ever leave them, so the rows are right.
+	if _, err = j.holdForRead(ctx, from.url, req.At); err != nil {
+		return from, nil, err
+	}
+	if from.erased, err = j.erasedFrom(ctx, from); err != nil {
+		return from, nil, err
+	}
+	p = &rowPage{spans: keys.Subtract(req.Spans, from.erased), at: req.At, room: j.pageRoom()}
+	return from, p, p.addFiles(ctx, from, req.Files)
 }
 
 func (j *Jobs) pageRoom() int {

@@ -31,9 +31,11 @@ func (j *Jobs) Write(ctx context.Context, req *pb.WriteBackup) (*pb.BackupFile, 
 	if req.Probe != "" {
 		return nil, to.checkShared(ctx, req.Probe)
 	}
+	_, end := j.beginWrite()
+	defer end()
 	w := to.newFile(ctx, req.Id, j.cfg.Node, j.cfg.Clock.Now())
 	defer w.abort()
-	if req.Id.IsFull() {
+	if w.notesReach = j.cfg.Policy().Allows(pb.GateBackupPurge); req.Id.IsFull() {
 		w.work = j.cfg.Budget.Begin(budget.Backup)
 	}
 	span, err := j.copyVersions(ctx, w, req)

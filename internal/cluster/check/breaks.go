@@ -13,7 +13,7 @@ import (
 
 // A check stores only counts, so a break's keys and amounts are gone as soon as they are erased, and millions of breaks take no room.
 
-// pageTime is how long a page of breaks goes on to further windows.
+// pageTime is how long a page of breaks goes on to further intervals.
 const pageTime = time.Second
 
 // listing is a page of breaks in progress.
@@ -41,8 +41,8 @@ func (l *listing) trim() {
 	}
 }
 
-// read takes a window's breaks, or after an error none of them. It returns how many versions the window has.
-func (l *listing) read(ctx context.Context, w *window) (uint64, error) {
+// read takes an interval's breaks, or after an error none of them. It returns how many versions the interval has.
+func (l *listing) read(ctx context.Context, w *interval) (uint64, error) {
 	part := listing{ListBreaks: l.ListBreaks}
 	found, versions, err := w.total(ctx, keys.MaxBucketBits)
 	if err == nil && len(found.GetTallies()) > 0 {
@@ -91,7 +91,7 @@ func (s *Service) breaks(ctx context.Context, q *pb.ListBreaks) (*pb.BreakList, 
 	from, until = max(from, l.After.GetAt()-1), min(until, cmp.Or(l.Until, until))
 	page, filter := new(pb.BreakList), filterOf(l.Tag)
 	for widths, began := newPacer(), s.Runtime.Mono(); from < until && len(l.found) < int(l.Limit); {
-		w := &window{Service: s, check: status.Check, from: from, to: min(until, from+widths.width), filter: filter}
+		w := &interval{Service: s, check: status.Check, from: from, to: min(until, from+widths.width), filter: filter}
 		versions, err := l.read(ctx, w)
 		if errors.Is(err, errTooWide) {
 			widths.failed(w, err)

@@ -1,12 +1,12 @@
 // Package check watches what users have declared must hold of their data, and freezes the writers that break it.
 //
-// One node runs each check. It asks every range about one window of time after another, as a change feed does, but the ranges judge
+// One node runs each check. It asks every range about one interval after another, as a change feed does, but the ranges judge
 // the changes themselves. While nothing is broken, a node's whole answer is a few bytes.
 //
 //   - records.go has the declarations, and who may do what with them.
-//   - window.go reads one window, or the rows as of one moment.
+//   - interval.go reads one interval, or the rows as of one moment.
 //   - sums.go decides which unbalanced transactions are to blame.
-//   - run.go follows the windows, and save.go commits what they have shown.
+//   - run.go follows the intervals, and save.go commits what they have shown.
 //   - dispatch.go keeps a node running each check.
 //   - breaks.go lists the breaks. They are not stored, but worked out again from the history.
 //
@@ -47,7 +47,7 @@ type Config struct {
 type limits struct {
 	// steps is for one listing of steps, and sums for the groups that are not zero.
 	steps, sums int
-	// versions is about how many a window should have.
+	// versions is about how many an interval should have.
 	versions uint64
 }
 

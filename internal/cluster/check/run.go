@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// A check that has caught up polls at interval, or at hurriedInterval just after a break that brings a freeze nearer.
-	interval, hurriedInterval = 150 * time.Millisecond, 20 * time.Millisecond
+	// A check that has caught up polls at pollInterval, or at hurriedInterval just after a break that brings a freeze nearer.
+	pollInterval, hurriedInterval = 150 * time.Millisecond, 20 * time.Millisecond
 	// saveEvery is how often a check that finds nothing says how far it has got.
 	saveEvery = time.Second
-	// retryPause follows a window or a run that has failed.
+	// retryPause follows an interval or a run that has failed.
 	retryPause = 200 * time.Millisecond
 	// surveyRest is how many times its own duration passes between two surveys that nothing waits for.
 	surveyRest = 20
@@ -69,16 +69,16 @@ func (s *Service) follow(ctx context.Context, name string) error {
 
 func (r *run) hasSums() bool { return len(r.saved.Check.Rule.Terms) > 0 }
 
-// step judges one window. It returns how long after its start the next is due.
+// step judges one interval. It returns how long after its start the next is due.
 func (r *run) step() (time.Duration, error) {
 	if err := r.finishFreezes(); err != nil {
 		return 0, err
 	}
 	_ = r.tendSurvey() // one that has failed is tried again
 	now := r.Clock.Now()
-	w := &window{Service: r.Service, check: r.saved.Check, from: r.checked, to: min(now, r.checked+r.pacer.width)}
+	w := &interval{Service: r.Service, check: r.saved.Check, from: r.checked, to: min(now, r.checked+r.pacer.width)}
 	if w.to <= w.from {
-		return interval, nil
+		return pollInterval, nil
 	}
 	found, err := r.judge(w)
 	if err != nil {
@@ -96,11 +96,11 @@ func (r *run) step() (time.Duration, error) {
 	case r.nearsFreeze(w.from):
 		return hurriedInterval, nil
 	}
-	return interval, nil
+	return pollInterval, nil
 }
 
-// recover goes on after a window that could not be judged.
-func (r *run) recover(w *window, failure error) (time.Duration, error) {
+// recover goes on after an interval that could not be judged.
+func (r *run) recover(w *interval, failure error) (time.Duration, error) {
 	if skipTo := r.pacer.failed(w, failure); skipTo != 0 {
 		r.Logger.Warn("a check has skipped changes whose history has gone", "check", w.check.Name, "after", w.from, "until", skipTo)
 		r.forgetSums()
@@ -118,8 +118,8 @@ func (r *run) recover(w *window, failure error) (time.Duration, error) {
 	return 0, nil
 }
 
-// judge returns the tallies of a window, and moves the sums to its end. After an error they are still as of its start.
-func (r *run) judge(w *window) ([]*pb.CheckTally, error) {
+// judge returns the tallies of an interval, and moves the sums to its end. After an error they are still as of its start.
+func (r *run) judge(w *interval) ([]*pb.CheckTally, error) {
 	found, versions, err := w.total(r.ctx, 0)
 	if err != nil {
 		return nil, err
@@ -143,8 +143,8 @@ func (r *run) judge(w *window) ([]*pb.CheckTally, error) {
 	return tallies.Message().GetTallies(), nil
 }
 
-func (r *run) judgeSums(w *window, tallies *rows.Findings) error {
-	r.stopSurvey() // if one is still under way, its sums would be from before the window
+func (r *run) judgeSums(w *interval, tallies *rows.Findings) error {
+	r.stopSurvey() // if one is still under way, its sums would be from before the interval
 	found, _, err := w.total(r.ctx, keys.MaxBucketBits)
 	if err != nil {
 		return err
@@ -169,8 +169,8 @@ func (r *run) judgeSums(w *window, tallies *rows.Findings) error {
 	return nil
 }
 
-// forgetIfErased drops the sums if the window has brought news of an erasure, since that takes rows out of them.
-func (r *run) forgetIfErased(w *window) bool {
+// forgetIfErased drops the sums if the interval has brought news of an erasure, since that takes rows out of them.
+func (r *run) forgetIfErased(w *interval) bool {
 	erased := r.hasSums() && len(w.erased.Spans()) > 0
 	if erased {
 		r.forgetSums()
@@ -224,7 +224,7 @@ func (r *run) awaitSurvey() error {
 		if !r.survey.ended.Load() && !r.survey.signal.Wait(r.ctx, sched.Forever) {
 			return r.ctx.Err()
 		}
-		// One from before checked may have lost its history, though the window has not.
+		// One from before checked may have lost its history, though the interval has not.
 		at := r.survey.at
 		if err := r.tendSurvey(); err != nil && (at == r.checked || !pb.Is(err, pb.Code_TOO_OLD)) {
 			return err

@@ -217,7 +217,7 @@ func (r *run) nearsFreeze(since int64) bool {
 	})
 }
 
-// finishFreezes puts in force the freezes that this run or an earlier one has recorded. A range that keeps one from that would hold up the next window too.
+// finishFreezes puts in force the freezes that this run or an earlier one has recorded. A range that keeps one from that would hold up the next interval too.
 func (r *run) finishFreezes() error {
 	for r.isFreezing() {
 		writers := r.saved.Progress.Writers

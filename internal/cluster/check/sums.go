@@ -42,7 +42,7 @@ func worsens(before, after *apd.Decimal) bool {
 	return before.Sign()*after.Sign() < 0 || new(apd.Decimal).Abs(after).Cmp(new(apd.Decimal).Abs(before)) > 0
 }
 
-// ledger judges one window's steps. It changes its sums only once the whole window has been read.
+// ledger judges one interval's steps. It changes its sums only once the whole interval has been read.
 type ledger struct {
 	// before is nil if the sums are not known.
 	before  *sums
@@ -109,7 +109,7 @@ func (s *Service) startSurvey(ctx context.Context, tasks *sched.Group, c *pb.Che
 	tasks.Go(func() {
 		defer v.cancel()
 		began := s.Runtime.Mono()
-		if v.err = v.run(ctx, &window{Service: s, check: c, to: at}); errors.Is(v.err, errTooManySums) {
+		if v.err = v.run(ctx, &interval{Service: s, check: c, to: at}); errors.Is(v.err, errTooManySums) {
 			v.sums, v.err = nil, nil
 		}
 		v.took = s.Runtime.Mono() - began
@@ -120,7 +120,7 @@ func (s *Service) startSurvey(ctx context.Context, tasks *sched.Group, c *pb.Che
 }
 
 // run takes one scan if the books balance. Otherwise it takes more, for the sums in the buckets that do not.
-func (v *survey) run(ctx context.Context, w *window) error {
+func (v *survey) run(ctx context.Context, w *interval) error {
 	found, _, err := w.total(ctx, keys.MaxBucketBits)
 	if v.broken = found.GetBroken(); err != nil {
 		return err

@@ -63,7 +63,7 @@ func rigOver(t *testing.T, db *meta.DB) *rig {
 	return r
 }
 
-// firstEpoch has nodes 1 to 3 as keepers, in the lives that their reports leave unset.
+// firstEpoch has nodes 1 to 3 as keepers, in the incarnations that their reports leave unset.
 var firstEpoch = &pb.Epoch{Number: 1, Keepers: []*pb.Epoch_Keeper{{Node: 1}, {Node: 2}, {Node: 3}}, Dated: true, Floor: 1}
 
 type idleSteward struct{}

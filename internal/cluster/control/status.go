@@ -36,7 +36,7 @@ type Facts struct {
 	metaDown bool
 	// metaBehind is RangeState.Behind of the meta range.
 	metaBehind []uint32
-	// failures holds the nodes that have just failed to report when asked. Their last reports may be an earlier life's.
+	// failures holds the nodes that have just failed to report when asked. Their last reports may be an earlier incarnation's.
 	failures map[uint32]pb.Code
 	Problems []*pb.Problem
 }

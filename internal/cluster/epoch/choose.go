@@ -11,7 +11,7 @@ import (
 // candidate is a node that could be a timekeeper.
 type candidate struct {
 	*pb.Node
-	life uint64
+	incarnation uint64
 	// astray says that its wall clock disagrees with cluster time, so that it would refuse the rounds of a dated epoch.
 	astray bool
 	// unwilling says that it is slow, draining or stopping.

@@ -29,7 +29,7 @@ func newSite(zones string) *site {
 func (s *site) add(zone string) {
 	id := uint32(len(s.members) + 1)
 	s.members = append(s.members, &pb.Node{Id: id, Zone: zone, Address: fmt.Sprintf("host%d:7100", id)})
-	s.note(id, s.now, &pb.KeeperState{Fit: true, Life: 1})
+	s.note(id, s.now, &pb.KeeperState{Fit: true, Incarnation: 1})
 }
 
 // expect makes the change that is due, and compares the epoch with a description of it.
@@ -80,7 +80,7 @@ func TestKeepersLeaveAZoneAndReturnToIt(t *testing.T) {
 	s.now += silenceLimit
 	s.expect(t, "[1 2 4 5 7]")
 	for _, id := range []uint32{3, 6, 9} {
-		s.note(id, s.now, &pb.KeeperState{Fit: true, Life: 2})
+		s.note(id, s.now, &pb.KeeperState{Fit: true, Incarnation: 2})
 	}
 	s.expect(t, "[1 2 3 4 5 6]")
 }
@@ -88,9 +88,9 @@ func TestKeepersLeaveAZoneAndReturnToIt(t *testing.T) {
 func TestKeeperThatRestartsOrLeavesEndsTheEpoch(t *testing.T) {
 	s := newSite("aaaaaaa")
 	s.expect(t, "[1 2 3 4 5 6]")
-	s.note(7, s.now, &pb.KeeperState{Fit: true, Life: 2})
+	s.note(7, s.now, &pb.KeeperState{Fit: true, Incarnation: 2})
 	s.expect(t, "no change")
-	s.note(2, s.now, &pb.KeeperState{Fit: true, Life: 2})
+	s.note(2, s.now, &pb.KeeperState{Fit: true, Incarnation: 2})
 	s.expect(t, "[1 2 3 4 5 6]")
 	s.members[0].State = pb.Node_DRAINING
 	s.expect(t, "[2 3 4 5 6 7]")
@@ -103,7 +103,7 @@ func TestFullStopLeavesSixKeepers(t *testing.T) {
 	s := newSite("aaaaaa")
 	s.expect(t, "[1 2 3 4 5 6]")
 	for _, n := range s.members {
-		s.note(n.Id, s.now, &pb.KeeperState{Fit: true, Life: 1, Unwilling: true})
+		s.note(n.Id, s.now, &pb.KeeperState{Fit: true, Incarnation: 1, Unwilling: true})
 		s.expect(t, "no change")
 	}
 }
@@ -137,7 +137,7 @@ func TestEpochIsDatedWhileMostClocksAgree(t *testing.T) {
 	s := newSite("aaaaaaa")
 	set := func(ahead time.Duration, ids ...uint32) {
 		for _, id := range ids {
-			s.note(id, s.now, &pb.KeeperState{Fit: true, Life: 1, Ahead: ahead.Microseconds()})
+			s.note(id, s.now, &pb.KeeperState{Fit: true, Incarnation: 1, Ahead: ahead.Microseconds()})
 		}
 	}
 	set(time.Hour, 1, 2, 3)

@@ -24,27 +24,27 @@ const compareEvery = 5 * time.Second
 // silent, which is before the others can elect a leader without it. It also looks when cluster time leaps, as it does
 // with the node's first round. No round counts until that look is over, so a reverted leader stamps no write.
 type RevertWatch struct {
-	holder   *Holder
+	tracker  *Tracker
 	reverted func(evidence string)
 	wake     sched.Signal
 	// lead is how far cluster time was ahead of the monotonic clock at the last look that is over.
 	lead atomic.Int64
-	// doomed is a life of the node that has been found reverted.
+	// doomed is an incarnation of the node that has been found reverted.
 	doomed atomic.Uint64
 
 	mu       sync.Mutex
 	readings map[uint32]monoReading
 }
 
-// monoReading says that one life of a keeper showed mono at some moment after this node's clock showed asked.
+// monoReading says that one incarnation of a keeper showed mono at some moment after this node's clock showed asked.
 type monoReading struct {
-	ownLife, life uint64
-	asked, mono   time.Duration
+	ownIncarnation, incarnation uint64
+	asked, mono                 time.Duration
 }
 
 // NewRevertWatch returns a watch that gives its evidence to reverted, which must not block.
-func NewRevertWatch(h *Holder, reverted func(evidence string)) *RevertWatch {
-	return &RevertWatch{holder: h, reverted: reverted, wake: h.cfg.Runtime.NewSignal(), readings: map[uint32]monoReading{}}
+func NewRevertWatch(h *Tracker, reverted func(evidence string)) *RevertWatch {
+	return &RevertWatch{tracker: h, reverted: reverted, wake: h.cfg.Runtime.NewSignal(), readings: map[uint32]monoReading{}}
 }
 
 // Look asks for a comparison now. It never blocks.
@@ -52,18 +52,18 @@ func (w *RevertWatch) Look() { w.wake.Notify() }
 
 // InDoubt reports whether cluster time has leapt, and it has yet to be seen whether the machine has lost that time. It never blocks.
 func (w *RevertWatch) InDoubt() bool {
-	if w.holder.Current().GetSmall() {
+	if w.tracker.Current().GetSmall() {
 		return false
 	}
 	if w.hasLeapt(w.readLead()) {
 		w.Look()
 		return true
 	}
-	return w.doomed.Load() == w.holder.Life()
+	return w.doomed.Load() == w.tracker.Incarnation()
 }
 
 func (w *RevertWatch) readLead() time.Duration {
-	clock := w.holder.cfg.Clock
+	clock := w.tracker.cfg.Clock
 	now := clock.Tick()
 	return time.Duration(clock.Physical())*time.Microsecond - now
 }
@@ -74,13 +74,13 @@ func (w *RevertWatch) hasLeapt(lead time.Duration) bool {
 
 // Run lasts until ctx ends.
 func (w *RevertWatch) Run(ctx context.Context) {
-	cfg := w.holder.cfg
+	cfg := w.tracker.cfg
 	calls := sched.NewGroup(cfg.Runtime)
 	defer calls.Wait()
 	due := cfg.Runtime.Mono() + sched.Jitter(cfg.Runtime, compareEvery) // so that nodes which start together do not ask together
 	for turn := int(cfg.Self); ctx.Err() == nil; {
 		suspect := w.wake.Wait(ctx, watchEvery)
-		e, now, lead := w.holder.Current(), cfg.Runtime.Mono(), w.readLead()
+		e, now, lead := w.tracker.Current(), cfg.Runtime.Mono(), w.readLead()
 		keepers := slices.DeleteFunc(e.KeeperIDs(), func(id uint32) bool { return id == cfg.Self })
 		switch {
 		case len(keepers) == 0 || e.Small: // in which the keepers are the neighbours
@@ -101,7 +101,7 @@ func (w *RevertWatch) Run(ctx context.Context) {
 
 // compareAll returns a signal that comes once over half of the keepers have answered, or all have answered or failed.
 func (w *RevertWatch) compareAll(ctx context.Context, calls *sched.Group, keepers []uint32) (enough sched.Signal) {
-	enough = w.holder.cfg.Runtime.NewSignal()
+	enough = w.tracker.cfg.Runtime.NewSignal()
 	var answered, ended atomic.Int64
 	for _, id := range keepers {
 		calls.Go(func() {
@@ -115,20 +115,20 @@ func (w *RevertWatch) compareAll(ctx context.Context, calls *sched.Group, keeper
 }
 
 func (w *RevertWatch) compare(ctx context.Context, keeper uint32) (answered bool) {
-	h := w.holder
-	r := monoReading{ownLife: h.Life(), asked: h.cfg.Runtime.Mono()}
+	h := w.tracker
+	r := monoReading{ownIncarnation: h.Incarnation(), asked: h.cfg.Runtime.Mono()}
 	state, _, err := h.share(ctx, keeper, &pb.ShareEpoch{Epoch: h.Current()})
 	if err != nil {
 		return false
 	}
-	r.life, r.mono = state.GetLife(), time.Duration(state.GetMono())
+	r.incarnation, r.mono = state.GetIncarnation(), time.Duration(state.GetMono())
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	// A reading from an earlier life of this node would show a loss that has been dealt with.
-	if last := w.readings[keeper]; last.life == r.life && last.ownLife == h.Life() {
+	// A reading from an earlier incarnation of this node would show a loss that has been dealt with.
+	if last := w.readings[keeper]; last.incarnation == r.incarnation && last.ownIncarnation == h.Incarnation() {
 		if lost := lease.LostTime(h.cfg.Runtime.Mono()-last.asked, r.mono-last.mono); lost > 0 {
 			clear(w.readings)
-			w.doomed.Store(last.ownLife)
+			w.doomed.Store(last.ownIncarnation)
 			w.reverted(fmt.Sprintf("the monotonic clock has lost %v against that of node %d, a timekeeper", lost.Round(time.Millisecond), keeper))
 		}
 	}

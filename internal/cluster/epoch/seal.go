@@ -70,7 +70,7 @@ func (a answers) seal(e *pb.Epoch, o *override) bool {
 }
 
 // open seals the epoch before a named one, and learns the named one with its floor. o may be nil.
-func (h *Holder) open(ctx context.Context, named *pb.Epoch, o *override) error {
+func (h *Tracker) open(ctx context.Context, named *pb.Epoch, o *override) error {
 	old := named.Before()
 	asked := old.KeeperIDs()
 	if o != nil {

@@ -27,13 +27,13 @@ type neighbours struct {
 }
 
 // Mark completes a packet that is about to leave.
-func (h *Holder) Mark(p *pb.Packet) {
+func (h *Tracker) Mark(p *pb.Packet) {
 	e := h.Current()
 	p.KeepersEpoch, p.WallDisagrees = e.GetNumber(), e.GetSmall() && h.astray()
 }
 
 // Hear takes a packet, before the store does.
-func (h *Holder) Hear(p *pb.Packet) {
+func (h *Tracker) Hear(p *pb.Packet) {
 	n := &h.neighbours
 	later := p.KeepersEpoch > h.Current().GetNumber()
 	if !later && !p.WallDisagrees && !n.anyAstray.Load() {
@@ -55,7 +55,7 @@ func (h *Holder) Hear(p *pb.Packet) {
 }
 
 // EchoSuffices reports whether a write may do without a round. It is asked after the echo, and again after the commit.
-func (h *Holder) EchoSuffices() bool {
+func (h *Tracker) EchoSuffices() bool {
 	e := h.Current()
 	if !e.Open() || !e.Small || h.behind() {
 		return false
@@ -64,7 +64,7 @@ func (h *Holder) EchoSuffices() bool {
 }
 
 // behind reports whether a neighbour has a later epoch.
-func (h *Holder) behind() bool { return h.neighbours.highest.Load() > h.Current().GetNumber() }
+func (h *Tracker) behind() bool { return h.neighbours.highest.Load() > h.Current().GetNumber() }
 
 func (n *neighbours) keeperAstray(e *pb.Epoch) bool {
 	if !n.anyAstray.Load() {
@@ -76,7 +76,7 @@ func (n *neighbours) keeperAstray(e *pb.Epoch) bool {
 }
 
 // astray reports whether this node's wall clock disagrees with cluster time.
-func (h *Holder) astray() bool {
+func (h *Tracker) astray() bool {
 	clock, wall := h.cfg.Clock, h.cfg.Runtime.Wall().UnixMicro()
 	// The first test takes no lock, but the last tick may be long ago.
 	return !within(wall-clock.Physical(), hlc.DateError) && !within(wall-clock.Read(), hlc.DateError)

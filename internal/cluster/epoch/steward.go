@@ -34,7 +34,7 @@ type Steward struct {
 	// Watch is told of each look, so that a leader whose steward hangs is replaced. It may be set before Run.
 	Watch func(what string, limit time.Duration) (done func())
 
-	holder    *Holder
+	tracker   *Tracker
 	metaRoute func() (route *pb.Route, leading bool)
 	soleVoter func() bool
 	calls     *sched.Group
@@ -56,11 +56,11 @@ type Steward struct {
 
 // NewSteward returns the steward of a node. metaRoute describes its replica of the meta range, and soleVoter
 // reports whether a single node may be a quorum of some range.
-func NewSteward(h *Holder, metaRoute func() (route *pb.Route, leading bool), soleVoter func() bool) *Steward {
+func NewSteward(h *Tracker, metaRoute func() (route *pb.Route, leading bool), soleVoter func() bool) *Steward {
 	rt := h.cfg.Runtime
 	return &Steward{
 		Watch:  func(string, time.Duration) func() { return func() {} },
-		Config: h.cfg, holder: h, metaRoute: metaRoute, soleVoter: soleVoter,
+		Config: h.cfg, tracker: h, metaRoute: metaRoute, soleVoter: soleVoter,
 		calls: sched.NewGroup(rt), wake: rt.NewSignal(), reviewing: sched.NewMutex(rt), view: view{},
 	}
 }
@@ -71,7 +71,7 @@ func (s *Steward) Run(ctx context.Context) {
 	var reported *pb.KeeperState
 	for pause := firstWatch; ctx.Err() == nil; s.wake.Wait(ctx, pause) {
 		looked := s.Watch("choosing the timekeepers", reviewTimeout+5*callTimeout)
-		if state := s.holder.State(); differ(reported, state) {
+		if state := s.tracker.State(); differ(reported, state) {
 			reported = state
 			s.Report()
 		}
@@ -85,23 +85,23 @@ func (s *Steward) Run(ctx context.Context) {
 		if err != nil {
 			s.Logger.Debug("the meta leader will try again", "step", "changing the timekeepers", "error", err)
 		}
-		if looked(); s.holder.Current() != nil {
+		if looked(); s.tracker.Current() != nil {
 			pause = watchEvery
 		}
 	}
 }
 
 // Current returns the node's epoch.
-func (s *Steward) Current() *pb.Epoch { return s.holder.Current() }
+func (s *Steward) Current() *pb.Epoch { return s.tracker.Current() }
 
 // Reached returns a time that a quorum of the keepers has reported, or 0. It never blocks.
 func (s *Steward) Reached() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e := s.holder.Current()
+	e := s.tracker.Current()
 	var times []int64
 	for _, k := range e.GetKeepers() {
-		if state := s.view[k.Node].state; state.GetOpen() == e.Number && state.Life == k.Life {
+		if state := s.view[k.Node].state; state.GetOpen() == e.Number && state.Incarnation == k.Incarnation {
 			times = append(times, state.Now)
 		}
 	}
@@ -112,7 +112,7 @@ func (s *Steward) Reached() int64 {
 func (s *Steward) Hear(node uint32, state *pb.KeeperState) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.holder.Current().Keeper(node) != nil && differ(s.view[node].state, state) {
+	if s.tracker.Current().Keeper(node) != nil && differ(s.view[node].state, state) {
 		s.wake.Notify()
 	}
 	s.view.note(node, s.Runtime.Mono(), state)
@@ -120,7 +120,7 @@ func (s *Steward) Hear(node uint32, state *pb.KeeperState) {
 
 // differ reports whether a node has changed in a way that may hold writes up.
 func differ(a, b *pb.KeeperState) bool {
-	return a.GetLife() != b.GetLife() || a.GetFit() != b.GetFit() || a.GetTrusted() != b.GetTrusted() || a.GetContinues() != b.GetContinues() ||
+	return a.GetIncarnation() != b.GetIncarnation() || a.GetFit() != b.GetFit() || a.GetTrusted() != b.GetTrusted() || a.GetContinues() != b.GetContinues() ||
 		within(a.GetAhead(), hlc.DateError) != within(b.GetAhead(), hlc.DateError)
 }
 
@@ -140,7 +140,7 @@ func (s *Steward) forget() {
 // look goes by the nodes' reports until those call for a change, and then asks every node afresh.
 func (s *Steward) look(ctx context.Context) error {
 	s.ask(ctx, s.due(), false)
-	if current := s.holder.Current(); current.Open() && s.recorded == current.Number {
+	if current := s.tracker.Current(); current.Open() && s.recorded == current.Number {
 		if s.propose(current) == nil || !s.answering().seal(current, &override{nodes: s.Nodes()}) {
 			return cmp.Or(s.noteLag(ctx), s.confirm(ctx, current))
 		}
@@ -191,7 +191,7 @@ func (s *Steward) review(ctx context.Context, off []uint32) error {
 	if err := s.finish(ctx, off); err != nil {
 		return err
 	}
-	current := s.holder.Current()
+	current := s.tracker.Current()
 	next := s.propose(current)
 	switch {
 	case next == nil:
@@ -212,17 +212,17 @@ func (s *Steward) review(ctx context.Context, off []uint32) error {
 		return err
 	}
 	s.Logger.Info("the timekeepers change", "epoch", named.Number, "keepers", named.KeeperIDs(), "dated", named.Dated)
-	s.holder.Learn(named)
+	s.tracker.Learn(named)
 	return s.finish(ctx, off)
 }
 
 // finish opens the current epoch if need be, tells every node, and records its floor.
 func (s *Steward) finish(ctx context.Context, off []uint32) error {
-	for e := s.holder.Current(); e != nil && e.Number != s.recorded; e = s.holder.Current() {
+	for e := s.tracker.Current(); e != nil && e.Number != s.recorded; e = s.tracker.Current() {
 		if !e.Open() {
 			o, err := s.planSeal(ctx, e.Before(), off)
 			if err == nil {
-				err = s.holder.open(ctx, e, o)
+				err = s.tracker.open(ctx, e, o)
 			}
 			if err != nil {
 				return err
@@ -235,7 +235,7 @@ func (s *Steward) finish(ctx context.Context, off []uint32) error {
 			return err
 		}
 		s.recorded = e.Number
-		s.holder.Learn(latest)
+		s.tracker.Learn(latest)
 	}
 	return nil
 }
@@ -256,7 +256,7 @@ func (s *Steward) planSeal(ctx context.Context, e *pb.Epoch, off []uint32) (*ove
 
 // ask tells nodes of the epoch and notes their states. Unless it is patient, it does not wait for those that were silent the last time.
 func (s *Steward) ask(ctx context.Context, nodes []*pb.Node, patient bool) {
-	awaited, asked, share := sched.NewGroup(s.Runtime), s.Runtime.Mono(), &pb.ShareEpoch{Epoch: s.holder.Current()}
+	awaited, asked, share := sched.NewGroup(s.Runtime), s.Runtime.Mono(), &pb.ShareEpoch{Epoch: s.tracker.Current()}
 	for _, n := range nodes {
 		group := awaited
 		s.mu.Lock()
@@ -265,7 +265,7 @@ func (s *Steward) ask(ctx context.Context, nodes []*pb.Node, patient bool) {
 		}
 		s.mu.Unlock()
 		group.Go(func() {
-			if state, _, err := s.holder.share(ctx, n.Id, share); err == nil || ctx.Err() == nil {
+			if state, _, err := s.tracker.share(ctx, n.Id, share); err == nil || ctx.Err() == nil {
 				s.mu.Lock()
 				defer s.mu.Unlock()
 				s.view.note(n.Id, asked, state)
@@ -299,7 +299,7 @@ func (s *Steward) propose(current *pb.Epoch) *pb.Epoch {
 	return s.view.propose(current, facts{now: s.Runtime.Mono(), members: s.members(), meta: route.GetRange(), soleVoter: s.soleVoter})
 }
 
-// Settle makes any change that is due. It returns an error unless the keepers are then the best choice, each in the life
+// Settle makes any change that is due. It returns an error unless the keepers are then the best choice, each in the incarnation
 // that the epoch names, and every live node has the epoch on its disk. Only then has a node with a restored disk caught up.
 func (s *Steward) Settle(ctx context.Context, live []*pb.Node) error {
 	return s.locked(ctx, func() error {
@@ -308,7 +308,7 @@ func (s *Steward) Settle(ctx context.Context, live []*pb.Node) error {
 			return fmt.Errorf("the timekeepers have yet to change: %w", err)
 		}
 		var behind []uint32
-		answering, number := s.answering(), s.holder.Current().GetNumber()
+		answering, number := s.answering(), s.tracker.Current().GetNumber()
 		for _, n := range live {
 			if answering[n.Id].GetSaved() < max(number, 1) {
 				behind = append(behind, n.Id)

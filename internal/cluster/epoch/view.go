@@ -129,9 +129,9 @@ func (v view) propose(current *pb.Epoch, f facts) *pb.Epoch {
 		}
 	}
 	for _, c := range keepers {
-		next.Keepers = append(next.Keepers, &pb.Epoch_Keeper{Node: c.Id, Life: c.life})
+		next.Keepers = append(next.Keepers, &pb.Epoch_Keeper{Node: c.Id, Incarnation: c.incarnation})
 	}
-	same := func(a, b *pb.Epoch_Keeper) bool { return a.Node == b.Node && a.Life == b.Life }
+	same := func(a, b *pb.Epoch_Keeper) bool { return a.Node == b.Node && a.Incarnation == b.Incarnation }
 	if len(keepers) == 0 || len(answering) == 0 ||
 		current != nil && next.Small == current.Small && next.Dated == current.Dated && slices.EqualFunc(next.Keepers, current.Keepers, same) {
 		return nil
@@ -144,11 +144,11 @@ func (v view) candidates(current *pb.Epoch, f facts) (all, live []candidate) {
 	for _, n := range f.members {
 		s, keeper := v[n.Id], current.Keeper(n.Id)
 		c := candidate{
-			Node: n, life: keeper.GetLife(), astray: !within(s.state.GetAhead(), hlc.DateError),
+			Node: n, incarnation: keeper.GetIncarnation(), astray: !within(s.state.GetAhead(), hlc.DateError),
 			unwilling: s.state.GetUnwilling() || n.State != pb.Node_ACTIVE, inMeta: f.meta.Member(n.Id) != nil, incumbent: keeper != nil,
 		}
 		if s.state != nil {
-			c.life = s.state.Life
+			c.incarnation = s.state.Incarnation
 		}
 		all = append(all, c)
 		up := s.state != nil && s.missed == 0 || c.incumbent && (s.missed == 0 || f.now-s.missed < silenceLimit)

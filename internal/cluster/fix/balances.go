@@ -8,7 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
-// balances are the keys that a revert's groups add to. Each gets one version, with a link for every group, so only the coordinator can stage it.
+// balances are the keys that a revert's components add to. Each gets one version, with a link for every component, so only the coordinator can stage it.
 type balances struct {
 	byKey map[string]*balance
 	// changed has those that must be staged.
@@ -18,9 +18,9 @@ type balances struct {
 
 type balance struct {
 	key []byte
-	// sum has a link for each of groups. If shrunk is set, some of those may no longer go.
-	sum    sum
-	groups []txnRef
+	// sum has a link for each of components. If shrunk is set, some of those may no longer go.
+	sum        sum
+	components []txnRef
 	// holds has its number, if that is known.
 	holds                  *pb.KeyChange
 	known, changed, shrunk bool
@@ -29,7 +29,7 @@ type balance struct {
 // Bytes that a balance takes beside its key, and for each link.
 const balanceBytes, linkBytes = 320, 24
 
-func (bs *balances) add(key []byte, group txnRef, link chain.Link) {
+func (bs *balances) add(key []byte, component txnRef, link chain.Link) {
 	b := bs.byKey[string(key)]
 	if b == nil {
 		if b = (&balance{key: bytes.Clone(key)}); bs.byKey == nil {
@@ -38,11 +38,11 @@ func (bs *balances) add(key []byte, group txnRef, link chain.Link) {
 		bs.byKey[string(key)], bs.bytes = b, bs.bytes+int64(balanceBytes+2*len(key))
 	}
 	b.sum.add(link)
-	b.groups, bs.bytes = append(b.groups, group), bs.bytes+linkBytes
+	b.components, bs.bytes = append(b.components, component), bs.bytes+linkBytes
 	bs.change(b, false)
 }
 
-// change notes that a balance must be staged again, and whether one of its groups has gone.
+// change notes that a balance must be staged again, and whether one of its components has gone.
 func (bs *balances) change(b *balance, shrunk bool) {
 	if b.shrunk = b.shrunk || shrunk; !b.changed {
 		b.changed, bs.changed = true, append(bs.changed, b)
@@ -69,22 +69,22 @@ func (bs *balances) read(ctx context.Context, p *pass) error {
 	return nil
 }
 
-// sum works out the balances that have changed, from the groups that still go. It returns the groups whose adds cannot be made.
+// sum works out the balances that have changed, from the components that still go. It returns the components whose adds cannot be made.
 func (bs *balances) sum(goes func(txnRef) bool) (unfit []txnRef) {
 	for _, b := range bs.changed {
 		if b.shrunk {
-			links, groups := b.sum.links, b.groups
-			b.sum, b.groups, b.shrunk = sum{}, groups[:0], false
-			for _, group := range groups {
+			links, components := b.sum.links, b.components
+			b.sum, b.components, b.shrunk = sum{}, components[:0], false
+			for _, component := range components {
 				var l chain.Link
-				if l, links = chain.CutLink(links); goes(group) {
+				if l, links = chain.CutLink(links); goes(component) {
 					b.sum.add(l)
-					b.groups = append(b.groups, group)
+					b.components = append(b.components, component)
 				}
 			}
 		}
 		if !b.sum.fits(b.holds) {
-			unfit = append(unfit, b.groups...)
+			unfit = append(unfit, b.components...)
 		}
 	}
 	return unfit
@@ -93,7 +93,7 @@ func (bs *balances) sum(goes func(txnRef) bool) (unfit []txnRef) {
 // stage follows sum.
 func (bs *balances) stage(ctx context.Context, s *stager) error {
 	for _, b := range bs.changed {
-		if len(b.groups) == 0 {
+		if len(b.components) == 0 {
 			s.retract(b.key)
 		} else {
 			s.addTo(b.key, b.holds, &b.sum)
@@ -106,7 +106,7 @@ func (bs *balances) stage(ctx context.Context, s *stager) error {
 		return err
 	}
 	for _, b := range bs.changed {
-		if b.changed = false; len(b.groups) == 0 {
+		if b.changed = false; len(b.components) == 0 {
 			delete(bs.byKey, string(b.key))
 		}
 	}

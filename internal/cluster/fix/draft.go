@@ -232,8 +232,13 @@ func (d *draft) checkWithin(s Spec) error {
 	return nil
 }
 
-// obstacle returns why a transaction stays whatever the data is.
-func (t *draftTxn) obstacle(leave, erased []*pb.Span) *pb.FixConflict {
+// scanned reports whether a transaction has read a span that meets a set.
+func (t *draftTxn) scanned(set []*pb.Span) bool {
+	return slices.ContainsFunc(t.ReadSpans, func(span *pb.Span) bool { return len(keys.Overlapping(set, span)) > 0 })
+}
+
+// obstacle returns why a transaction stays whatever the data is. dated is needed only if it has scanned erased keys.
+func (t *draftTxn) obstacle(leave, erased []*pb.Span, dated keys.Erasures) *pb.FixConflict {
 	for _, w := range t.Writes {
 		if keys.Has(erased, w.Key) {
 			return &pb.FixConflict{Reason: pb.FixReason_ERASED_KEY}
@@ -241,7 +246,8 @@ func (t *draftTxn) obstacle(leave, erased []*pb.Span) *pb.FixConflict {
 			return &pb.FixConflict{Reason: pb.FixReason_LEFT_KEY, Key: w.Key}
 		}
 	}
-	if slices.ContainsFunc(t.ReadKeys, func(key []byte) bool { return keys.Has(erased, key) }) {
+	if slices.ContainsFunc(t.ReadKeys, func(key []byte) bool { return keys.Has(erased, key) }) ||
+		t.scanned(erased) && t.scanned(keys.Union(dated.HiddenSince(t.ReadAt))) {
 		return &pb.FixConflict{Reason: pb.FixReason_ERASED_KEY}
 	}
 	return nil

@@ -87,8 +87,12 @@ func (d *draftPlan) judge(ctx context.Context, p *pass) (touched []*pb.Span, err
 		_, err = p.readNumbers(ctx, added, func(c *pb.KeyChange) { d.numbers[d.written[d.find(c.Key)]] = c })
 	}
 	erased = keys.Union(erased, p.Erased())
+	var dated keys.Erasures
+	if err == nil && len(erased) > 0 && slices.ContainsFunc(d.txns, func(t draftTxn) bool { return t.scanned(erased) }) {
+		dated, err = p.datedErasures(ctx)
+	}
 	for i := range d.txns {
-		if why := d.txns[i].obstacle(p.Leave, erased); why != nil && d.whys[i].GetReason() != pb.FixReason_EARLIER_FIX {
+		if why := d.txns[i].obstacle(p.Leave, erased, dated); why != nil && d.whys[i].GetReason() != pb.FixReason_EARLIER_FIX {
 			d.whys[i] = why
 		}
 	}

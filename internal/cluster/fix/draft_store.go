@@ -29,7 +29,7 @@ const (
 	maxDraftPieces = 256
 )
 
-var errDraftGone = pb.Errorf(pb.Code_NOT_FOUND, "the cluster does not have the fix's draft: it keeps one for a day, or until a later erasure is purged; send it again")
+var errDraftGone = pb.Errorf(pb.Code_NOT_FOUND, "the cluster does not have the fix's draft: it keeps a user's latest %d, up to %d MiB in all, for a day or until a later erasure is purged; send it again", maxDrafts, maxDraftsBytes>>20)
 
 func nameOfDraft(d *pb.Draft) string { return fmt.Sprintf("%x-%d", d.Digest, d.Bytes) }
 

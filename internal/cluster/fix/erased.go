@@ -2,6 +2,7 @@ package fix
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"slices"
 
@@ -16,6 +17,15 @@ import (
 var errErasedExpression = pb.Errorf(pb.Code_REFUSED, "the fix's expressions have been removed, since some of its keys were erased and they may have quoted one; give them again")
 
 func erasedAfter(at int64, e *pb.ErasedKeys_Entry) bool { return e.HiddenAt == 0 || e.HiddenAt > at }
+
+// datedErasures asks the meta range, since the node may have yet to hear that the last erasure has been hidden.
+func (e *Env) datedErasures(ctx context.Context) (keys.Erasures, error) {
+	records, err := e.Meta.Snapshot(ctx)
+	if err != nil {
+		return keys.Erasures{}, err
+	}
+	return keys.IndexErasures(records.Erased), nil
+}
 
 // Unquote takes the expressions out of a fix of some spans if a later erasure has met those, and reports whether it did. f may be nil.
 func Unquote(f *pb.Fix, spans []*pb.Span, erasures []*pb.ErasedKeys_Entry) bool {

@@ -7,7 +7,7 @@
 //	                            solve the transactions that lie within it           and the value without them
 //	                            stage those that go ------------------------------> log them, for no read to see
 //	solve the others <--------- the other keys, without values
-//	deal their groups --------> read and stage each group's puts
+//	deal their components --------> read and stage each component's puts
 //	stage the adds
 //
 // A preview does the same, and stages nothing. A fix then follows the traffic, in rounds (staging.go). Each lists the keys that have
@@ -56,18 +56,18 @@ type Env struct {
 type Limits struct {
 	// BatchWrites and BatchBytes bound a staged piece.
 	BatchWrites, BatchBytes int
-	// CarriedKeys is the most open keys that a node keeps for its next page, and DealtKeys is about the most that one request for groups has.
+	// CarriedKeys is the most open keys that a node keeps for its next page, and DealtKeys is about the most that one request for components has.
 	CarriedKeys, DealtKeys int
 	// Pages is the most that one request reads.
 	Pages int
-	// GroupWrites is the most that one group may have.
-	GroupWrites int
+	// ComponentWrites is the most that one component may have.
+	ComponentWrites int
 }
 
 // NodeLimits are a real node's. With SmallLimits, little data takes every path.
 var (
-	NodeLimits  = Limits{BatchWrites: 256, BatchBytes: 128 << 10, CarriedKeys: 4096, DealtKeys: 1024, Pages: 8, GroupWrites: keys.MaxTxnOps}
-	SmallLimits = Limits{BatchWrites: 3, BatchBytes: 1 << 10, CarriedKeys: 4, DealtKeys: 6, Pages: 2, GroupWrites: keys.MaxTxnOps}
+	NodeLimits  = Limits{BatchWrites: 256, BatchBytes: 128 << 10, CarriedKeys: 4096, DealtKeys: 1024, Pages: 8, ComponentWrites: keys.MaxTxnOps}
+	SmallLimits = Limits{BatchWrites: 3, BatchBytes: 1 << 10, CarriedKeys: 4, DealtKeys: 6, Pages: 2, ComponentWrites: keys.MaxTxnOps}
 )
 
 // Spec is a fix to plan.

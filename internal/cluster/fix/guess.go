@@ -50,17 +50,17 @@ func (w *worker) noteMisguessed(closed []*pb.FixKey) {
 	clear(w.links)
 }
 
-// asGuessed reports whether all of a group's puts have been staged rightly, if its keys were guessed at.
-func (t *table) asGuessed(g *group) bool {
+// asGuessed reports whether all of a component's puts have been staged rightly, if its keys were guessed at.
+func (t *table) asGuessed(g *component) bool {
 	r := t.row(g.ref)
-	return g.members.Len() == 1 && r.unseen == 0 && r.is&hasOther == 0 && !slices.ContainsFunc(g.keys, func(k groupKey) bool { return k.put && !k.guessable })
+	return g.members.Len() == 1 && r.unseen == 0 && r.is&hasOther == 0 && !slices.ContainsFunc(g.keys, func(k componentKey) bool { return k.put && !k.guessable })
 }
 
 // retractGuesses takes back those of the transactions that do not go, and begins a round in which any key may be staged again.
 func (l *ledger) retractGuesses(ctx context.Context, p *pass) error {
 	for n := range l.table.len() {
-		if r := l.table.row(n); r.isOpen() && (r.is&grouped == 0 || !l.has(r.group)) {
-			l.table.eachClaim(r, func(k groupKey, _ []byte) {
+		if r := l.table.row(n); r.isOpen() && (r.is&grouped == 0 || !l.has(r.component)) {
+			l.table.eachClaim(r, func(k componentKey, _ []byte) {
 				if k.guessable {
 					l.retracted = append(l.retracted, k.name)
 				}

@@ -24,10 +24,10 @@ type ledger struct {
 	held, apart int64
 
 	// The rest is only for a fix that is staged: see ledger_follow.go.
-	// given are the groups that workers have solved, and the table has only their members.
-	given    []*pb.FixGroup
+	// given are the components that workers have solved, and the table has only their members.
+	given    []*pb.FixComponent
 	balances balances
-	// broken groups must be solved again. retracted has the keys of dropped ones that may still be staged.
+	// broken components must be solved again. retracted has the keys of dropped ones that may still be staged.
 	broken    []txnRef
 	isBroken  map[txnRef]bool
 	retracted [][]byte
@@ -58,7 +58,7 @@ func (l *ledger) take(_ *pb.FixWork, result *pb.FixResult) error {
 	addAccount(&l.counts, result.Account)
 	l.exceptions = append(l.exceptions, result.Exceptions...)
 	l.apart += int64(2 * len(result.Exceptions))
-	for _, g := range result.Groups {
+	for _, g := range result.Components {
 		l.add(g)
 	}
 	return l.charge()
@@ -76,11 +76,11 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 		for _, key := range result.Retract {
 			l.retracted, l.apart = append(l.retracted, bytes.Clone(key)), l.apart+int64(len(key))+32
 		}
-		l.apart -= across.tangledBytes
+		l.apart -= across.contendedBytes
 		for _, k := range result.Open {
 			across.add(k)
 		}
-		l.apart += across.tangledBytes
+		l.apart += across.contendedBytes
 		return l.take(work, result)
 	}
 	tasks, err := p.divide(ctx, p.Spans, p.query())
@@ -102,10 +102,10 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 	if err != nil {
 		return nil, err
 	}
-	l.apart -= across.tangledBytes
+	l.apart -= across.contendedBytes
 	across.solve(p.needsWhole())
-	var unstaged []unstagedGroup
-	stale := across.settle(p.Limits, func(g *group) {
+	var unstaged []unstagedComponent
+	stale := across.settle(p.Limits, func(g *component) {
 		if p.staging == nil {
 			return
 		}
@@ -127,33 +127,33 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 	return watched, l.restage(ctx, p, l.firstRefresh(p, unstaged, misguessed))
 }
 
-// firstRefresh returns the tasks that stage the puts of the coordinator's groups, and again those of the workers' groups that have some transactions.
-func (l *ledger) firstRefresh(p *pass, unstaged []unstagedGroup, txns []uint64) []*task {
-	var given []*pb.FixGroup
+// firstRefresh returns the tasks that stage the puts of the coordinator's components, and again those of the workers' components that have some transactions.
+func (l *ledger) firstRefresh(p *pass, unstaged []unstagedComponent, txns []uint64) []*task {
+	var given []*pb.FixComponent
 	seen := map[txnRef]bool{}
 	for _, txn := range txns {
-		if ref, goes := l.groupOf(txn); goes && !seen[ref] {
+		if ref, goes := l.componentOf(txn); goes && !seen[ref] {
 			given, seen[ref] = append(given, putsOf(l.wire(ref), nil)), true
 		}
 	}
-	slices.SortFunc(unstaged, func(a, b unstagedGroup) int { return cmp.Compare(a.lead, b.lead) }) // as they were read, in runs of one range
+	slices.SortFunc(unstaged, func(a, b unstagedComponent) int { return cmp.Compare(a.lead, b.lead) }) // as they were read, in runs of one range
 	loadOf := func(i int) load {
 		return load{l.table.key(unstaged[i].lead).name, int(unstaged[i].puts), int(unstaged[i].bytes)}
 	}
-	return append(p.tasksOf(given, true), p.cut(len(unstaged), true, loadOf, func(i int) *pb.FixGroup { return putsOf(l.wire(unstaged[i].ref), nil) })...)
+	return append(p.tasksOf(given, true), p.cut(len(unstaged), true, loadOf, func(i int) *pb.FixComponent { return putsOf(l.wire(unstaged[i].ref), nil) })...)
 }
 
-// unstagedGroup is one that the coordinator has solved, whose values only the ranges have.
-type unstagedGroup struct {
+// unstagedComponent is one that the coordinator has solved, whose values only the ranges have.
+type unstagedComponent struct {
 	ref         txnRef
 	lead        recordRef
 	puts, bytes int32
 }
 
-// enter makes such a group part of the plan.
-func (l *ledger) enter(g *group) unstagedGroup {
+// enter makes such a component part of the plan.
+func (l *ledger) enter(g *component) unstagedComponent {
 	l.table.row(g.ref).is |= going
-	u := unstagedGroup{ref: g.ref, lead: g.lead().record}
+	u := unstagedComponent{ref: g.ref, lead: g.lead().record}
 	for _, k := range g.keys {
 		if k.put {
 			u.puts, u.bytes = u.puts+1, u.bytes+int32(k.size)

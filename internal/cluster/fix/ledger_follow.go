@@ -13,23 +13,23 @@ import (
 // A key that has changed is read again, and then
 //
 //	its chosen writes are transactions by themselves    the node that leads it stages it again
-//	a group adds to it, and others have only added      it gets the new sum
-//	a group puts it, and its writes still go            it alone gets a new value, though the group may have thousands
-//	otherwise the group is broken                       it is solved again, and may stay or fall apart
+//	a component adds to it, and others have only added      it gets the new sum
+//	a component puts it, and its writes still go            it alone gets a new value, though the component may have thousands
+//	otherwise the component is broken                       it is solved again, and may stay or fall apart
 //
-// So groups only shrink. A transaction that has once had to stay is left, even if what held it is taken back meanwhile.
+// So components only shrink. A transaction that has once had to stay is left, even if what held it is taken back meanwhile.
 
 const (
-	// givenBytes is what a ledger holds for a worker's group, beside its encoding and its members' rows.
+	// givenBytes is what a ledger holds for a worker's component, beside its encoding and its members' rows.
 	givenBytes  = 160
 	mostIgnored = 50_000
 )
 
-// add enters a group that a worker has solved, and whose puts are staged.
-func (l *ledger) add(g *pb.FixGroup) {
+// add enters a component that a worker has solved, and whose puts are staged.
+func (l *ledger) add(g *pb.FixComponent) {
 	members, ref := keys.TransactionSet(g.Transactions), l.table.len()
 	for i := range members.Len() {
-		l.table.addRow(txnRow{id: members.Hash(i), claims: recordRef(len(l.given)), group: ref, is: given | grouped})
+		l.table.addRow(txnRow{id: members.Hash(i), claims: recordRef(len(l.given)), component: ref, is: given | grouped})
 	}
 	l.table.row(ref).is |= going
 	l.given, l.apart = append(l.given, g), l.apart+int64(givenBytes+len(g.Writes)+len(g.Transactions))
@@ -42,29 +42,29 @@ func (l *ledger) add(g *pb.FixGroup) {
 
 func (l *ledger) has(ref txnRef) bool { return l.table.row(ref).is&going != 0 }
 
-// groupOf returns the group of a transaction, if that goes.
-func (l *ledger) groupOf(txn uint64) (ref txnRef, goes bool) {
+// componentOf returns the component of a transaction, if that goes.
+func (l *ledger) componentOf(txn uint64) (ref txnRef, goes bool) {
 	n, found := l.table.find(txn)
 	if !found || l.table.row(n).is&grouped == 0 {
 		return 0, false
 	}
-	return l.table.row(n).group, l.has(l.table.row(n).group)
+	return l.table.row(n).component, l.has(l.table.row(n).component)
 }
 
-func (l *ledger) wire(ref txnRef) *pb.FixGroup {
+func (l *ledger) wire(ref txnRef) *pb.FixComponent {
 	if r := l.table.row(ref); r.is&given != 0 {
 		return l.given[r.claims]
 	}
-	var room [2]groupKey
-	g := group{keys: room[:0]}
+	var room [2]componentKey
+	g := component{keys: room[:0]}
 	l.table.load(&g, ref)
 	return g.wire()
 }
 
-// remove takes a group out of the account and of the balances.
-func (l *ledger) remove(g *pb.FixGroup) {
+// remove takes a component out of the account and of the balances.
+func (l *ledger) remove(g *pb.FixComponent) {
 	addAccount(&l.counts, negated(accountOf(g)))
-	ref, _ := l.groupOf(unitOf(g))
+	ref, _ := l.componentOf(unitOf(g))
 	l.table.row(ref).is &^= going
 	for w := range writesOf(g) {
 		if w.kind == pb.Write_ADD {
@@ -73,8 +73,8 @@ func (l *ledger) remove(g *pb.FixGroup) {
 	}
 }
 
-// drop has a group stay.
-func (l *ledger) drop(g *pb.FixGroup, reason pb.FixReason) {
+// drop has a component stay.
+func (l *ledger) drop(g *pb.FixComponent, reason pb.FixReason) {
 	l.remove(g)
 	countKept(&l.counts, reason, uint64(keys.TransactionSet(g.Transactions).Len()))
 	for w := range writesOf(g) {
@@ -88,7 +88,7 @@ func (l *ledger) markBroken(txn uint64) {
 	if l.isBroken == nil {
 		l.isBroken = map[txnRef]bool{}
 	}
-	if ref, goes := l.groupOf(txn); goes && !l.isBroken[ref] {
+	if ref, goes := l.componentOf(txn); goes && !l.isBroken[ref] {
 		l.broken, l.isBroken[ref] = append(l.broken, ref), true
 	}
 }
@@ -113,7 +113,7 @@ func (l *ledger) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) e
 		}
 		if c.Span {
 			spans = append(spans, spanOfChange(c))
-		} else if (b == nil || c.Replaced != nil || len(b.groups) == 0) && !l.ignored[string(c.Key)] {
+		} else if (b == nil || c.Replaced != nil || len(b.components) == 0) && !l.ignored[string(c.Key)] {
 			spans, changed = append(spans, spanOfChange(c)), append(changed, c.Key)
 		}
 	}
@@ -145,15 +145,15 @@ func (l *ledger) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) e
 	return err
 }
 
-// classify finds the groups of some shared keys that have changed. It returns the puts to refresh, and breaks the groups that need more.
-func (l *ledger) classify(open []*pb.FixKey) (refresh []*pb.FixGroup) {
+// classify finds the components of some shared keys that have changed. It returns the puts to refresh, and breaks the components that need more.
+func (l *ledger) classify(open []*pb.FixKey) (refresh []*pb.FixComponent) {
 	slices.SortFunc(open, func(a, b *pb.FixKey) int { return bytes.Compare(a.Key, b.Key) })
 	var touched []txnRef
-	isOpen, isTouched, wires := map[string]bool{}, map[txnRef]bool{}, map[txnRef]*pb.FixGroup{}
+	isOpen, isTouched, wires := map[string]bool{}, map[txnRef]bool{}, map[txnRef]*pb.FixComponent{}
 	for _, k := range open {
 		covered, matters := false, false
 		for _, c := range slices.Backward(k.Claims) {
-			ref, goes := l.groupOf(c.Transaction)
+			ref, goes := l.componentOf(c.Transaction)
 			if goes && wires[ref] == nil {
 				wires[ref] = l.wire(ref)
 			}
@@ -180,7 +180,7 @@ func (l *ledger) classify(open []*pb.FixKey) (refresh []*pb.FixGroup) {
 	return refresh
 }
 
-func puts(g *pb.FixGroup, key []byte) bool {
+func puts(g *pb.FixComponent, key []byte) bool {
 	for w := range writesOf(g) {
 		if bytes.Equal(w.key, key) {
 			return w.kind != pb.Write_ADD
@@ -231,12 +231,12 @@ func (l *ledger) solveAgain(ctx context.Context, p *pass) error {
 		return err
 	}
 	staged := &pass{Env: p.Env, Spec: p.Spec, at: p.at, tally: p.tally, staging: p.staging, stage: p.stage, since: max(p.since, 1), fenced: p.fenced}
-	broken := make([]*pb.FixGroup, len(l.broken))
+	broken := make([]*pb.FixComponent, len(l.broken))
 	for i, ref := range l.broken {
 		broken[i] = l.wire(ref)
 	}
 	return staged.deal(ctx, 0, p.tasksOf(broken, false), func(work *pb.FixWork, result *pb.FixResult) error {
-		for _, g := range work.Groups {
+		for _, g := range work.Components {
 			l.remove(g)
 		}
 		return l.take(work, result)

@@ -46,8 +46,8 @@ type pass struct {
 type task struct {
 	key  []byte
 	work *pb.FixWork
-	// groups, if set, makes those of work once its turn has come.
-	groups func() []*pb.FixGroup
+	// components, if set, makes those of work once its turn has come.
+	components func() []*pb.FixComponent
 	// concerned encloses those of its results so far.
 	concerned *pb.Span
 }
@@ -83,31 +83,31 @@ func (p *pass) divide(ctx context.Context, spans []*pb.Span, q *pb.FixQuery) (ta
 	return tasks, err
 }
 
-// load is what reading a group again takes: its writes and their bytes, near its first put or deletion.
+// load is what reading a component again takes: its writes and their bytes, near its first put or deletion.
 type load struct {
 	lead          []byte
 	writes, bytes int
 }
 
-// tasksOf puts together the groups whose documents are near each other.
-func (p *pass) tasksOf(groups []*pb.FixGroup, refresh bool) []*task {
+// tasksOf puts together the components whose documents are near each other.
+func (p *pass) tasksOf(components []*pb.FixComponent, refresh bool) []*task {
 	type loaded struct {
-		*pb.FixGroup
+		*pb.FixComponent
 		load
 	}
-	all := make([]loaded, len(groups))
-	for i, g := range groups {
+	all := make([]loaded, len(components))
+	for i, g := range components {
 		all[i] = loaded{g, load{lead: leadOf(g)}}
 		for w := range writesOf(g) {
 			all[i].writes, all[i].bytes = all[i].writes+1, all[i].bytes+w.size
 		}
 	}
 	slices.SortFunc(all, func(a, b loaded) int { return bytes.Compare(a.lead, b.lead) })
-	return p.cut(len(all), refresh, func(i int) load { return all[i].load }, func(i int) *pb.FixGroup { return all[i].FixGroup })
+	return p.cut(len(all), refresh, func(i int) load { return all[i].load }, func(i int) *pb.FixComponent { return all[i].FixComponent })
 }
 
-// cut makes tasks of runs of n groups.
-func (p *pass) cut(n int, refresh bool, loadOf func(int) load, groupOf func(int) *pb.FixGroup) (tasks []*task) {
+// cut makes tasks of runs of n components.
+func (p *pass) cut(n int, refresh bool, loadOf func(int) load, componentOf func(int) *pb.FixComponent) (tasks []*task) {
 	for end := 0; end < n; {
 		first, sum := end, loadOf(end)
 		bounds := cmp.Or(p.Router.Directory().Bounds(sum.lead), keys.All())
@@ -119,12 +119,12 @@ func (p *pass) cut(n int, refresh bool, loadOf func(int) load, groupOf func(int)
 			sum.writes, sum.bytes = sum.writes+next.writes, sum.bytes+next.bytes
 		}
 		count := end - first
-		tasks = append(tasks, &task{key: sum.lead, work: &pb.FixWork{Query: p.query(), Refresh: refresh}, groups: func() []*pb.FixGroup {
-			groups := make([]*pb.FixGroup, count)
-			for i := range groups {
-				groups[i] = groupOf(first + i)
+		tasks = append(tasks, &task{key: sum.lead, work: &pb.FixWork{Query: p.query(), Refresh: refresh}, components: func() []*pb.FixComponent {
+			components := make([]*pb.FixComponent, count)
+			for i := range components {
+				components[i] = componentOf(first + i)
 			}
-			return groups
+			return components
 		}})
 	}
 	return tasks
@@ -198,15 +198,15 @@ func (p *pass) persist(ctx context.Context, try func(ctx context.Context, failur
 
 // finish repeats a task's request until all of it is done.
 func (p *pass) finish(ctx context.Context, t *task, take func(*pb.FixWork, *pb.FixResult) error) error {
-	if t.groups != nil {
-		t.work.Groups = t.groups()
-		defer func() { t.work.Groups = nil }()
+	if t.components != nil {
+		t.work.Components = t.components()
+		defer func() { t.work.Components = nil }()
 	}
 	for spans := t.work.Spans; ; t.key = spans[0].Start {
 		var result *pb.FixResult
 		err := p.persist(ctx, func(ctx context.Context, failures int) error {
 			return p.source.read(ctx, spans, func(files *pb.FoundBackup) (err error) {
-				work := &pb.FixWork{Query: t.work.Query, Spans: spans, Groups: t.work.Groups, Changed: t.work.Changed, Refresh: t.work.Refresh, At: p.at, Since: p.since, Backup: files}
+				work := &pb.FixWork{Query: t.work.Query, Spans: spans, Components: t.work.Components, Changed: t.work.Changed, Refresh: t.work.Refresh, At: p.at, Since: p.since, Backup: files}
 				if p.staging != nil && !work.Query.Tally {
 					work.Stage, work.User = p.stage, p.staging.user
 				}

@@ -19,6 +19,7 @@ import (
 type Backups interface {
 	Find(context.Context, *pb.FindBackup) (*pb.FoundBackup, error)
 	Read(context.Context, *pb.ReadBackup) (*pb.BackupRows, error)
+	DeletedCounters(context.Context, *pb.ReadBackup) (found []*pb.KeyVersion, resume []byte, _ error)
 	NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, limit uint64, saw func(*pb.KeyVersion)) (upTo int64, _ error)
 }
 

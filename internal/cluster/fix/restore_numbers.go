@@ -109,6 +109,9 @@ func (e *Env) belowBackup(ctx context.Context, f *pb.Fix, q lowered.Question) (p
 			return err
 		})
 	}
+	if err == nil {
+		err = e.belowDeleted(ctx, from, restore.Url, q, p)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -117,6 +120,32 @@ func (e *Env) belowBackup(ctx context.Context, f *pb.Fix, q lowered.Question) (p
 		unsure = below[i]
 	}
 	return p, unsure, err
+}
+
+// belowDeleted notes the first numbers that are lower than those which the backup's deleted counters kept. They are no rows, so no comparison shows them.
+func (e *Env) belowDeleted(ctx context.Context, from *source, url string, q lowered.Question, p peaks) (err error) {
+	for spans := q.Watched; err == nil && len(spans) > 0 && len(p) < mostLowered; {
+		err = from.read(ctx, spans, func(files *pb.FoundBackup) error {
+			deleted, resume, err := e.Backups().DeletedCounters(ctx, &pb.ReadBackup{Url: url, At: q.To, Spans: spans, Files: files.Files})
+			if err != nil {
+				return asFinal(err)
+			}
+			kept := peaks{}
+			for _, v := range deleted {
+				n, _ := keys.Drawn(v.Exists, v.Value)
+				kept.saw(v.Key, n, 0)
+			}
+			below, err := e.belowPeaks(ctx, q, kept)
+			for _, n := range below {
+				p.saw(n.Key, n.Was, 0)
+			}
+			if err == nil {
+				spans = keys.Subtract(spans, []*pb.Span{{End: resume}})
+			}
+			return err
+		})
+	}
+	return err
 }
 
 // findPeaks notes what the numbers have been since the restore's moment. If the error isGap, it has noted only some.

@@ -14,18 +14,18 @@ type solver struct {
 	account *pb.FixAccount
 	// exceptions has the transactions that stay although some write of theirs is free, in no order.
 	exceptions keys.TransactionSet
-	// again says that the keys are those of groups that have been solved before, and withValues that groups must have their keys' sources.
+	// again says that the keys are those of components that have been solved before, and withValues that components must have their keys' sources.
 	again, withValues bool
 
 	// alone are the keys whose one chosen write is all of its transaction, and goes.
 	alone []*pb.FixKey
-	// graph has only the tangled transactions, and contested their free claims on the keys that tangle them.
+	// graph has only the contended transactions, and contested their free claims on the keys that they contend for.
 	graph     revert.Graph
 	contested []contestedClaim
-	// tangledBytes is about the memory of those two.
-	tangledBytes int64
-	claims       []revert.Claim
-	links        []revert.Link
+	// contendedBytes is about the memory of those two.
+	contendedBytes int64
+	claims         []revert.Claim
+	links          []revert.Link
 }
 
 type contestedClaim struct {
@@ -34,7 +34,7 @@ type contestedClaim struct {
 }
 
 // Bytes that the graph takes for a transaction, and for each claim or link.
-const tangledTxnBytes, tangledClaimBytes = 64, 20
+const contendedTxnBytes, contendedClaimBytes = 64, 20
 
 func concerns(c *pb.FixClaim) bool { return c.State == pb.FixClaim_FREE || c.State == pb.FixClaim_HELD }
 
@@ -80,16 +80,16 @@ func (s *solver) add(k *pb.FixKey) {
 		s.claims = append(s.claims, revert.Claim{Txn: c.Transaction, Put: !c.Add})
 	}
 	if anyPut && len(s.claims) > 1 || len(k.Links) > 0 {
-		s.tangle(k, key)
+		s.noteContention(k, key)
 	}
 }
 
-// tangle tells the graph of a key in which one transaction's fate bears on another's.
-func (s *solver) tangle(k *pb.FixKey, key recordRef) {
+// noteContention tells the graph of a key in which one transaction's fate bears on another's.
+func (s *solver) noteContention(k *pb.FixKey, key recordRef) {
 	for _, c := range k.Claims {
 		n, _ := s.find(c.Transaction)
-		if r := s.row(n); r.is&tangled == 0 {
-			r.is, s.tangledBytes = r.is|tangled, s.tangledBytes+tangledTxnBytes
+		if r := s.row(n); r.is&contended == 0 {
+			r.is, s.contendedBytes = r.is|contended, s.contendedBytes+contendedTxnBytes
 		}
 		if c.State == pb.FixClaim_FREE {
 			s.contested = append(s.contested, contestedClaim{key, n})
@@ -100,7 +100,7 @@ func (s *solver) tangle(k *pb.FixKey, key recordRef) {
 		s.links = append(s.links, revert.Link{Later: k.Claims[k.Links[i]].Transaction, Earlier: k.Claims[k.Links[i+1]].Transaction})
 	}
 	s.graph.AddKey(s.claims, s.links)
-	s.tangledBytes += tangledClaimBytes * int64(len(s.claims)+len(s.links))
+	s.contendedBytes += contendedClaimBytes * int64(len(s.claims)+len(s.links))
 }
 
 // split divides the keys of a part into those that can be solved by themselves, and those that lead to a transaction with writes elsewhere.
@@ -171,11 +171,11 @@ func (r *txnRow) reason(needsWhole bool) pb.FixReason {
 	return pb.FixReason_NO_REASON
 }
 
-// solve follows the last add. It counts the transactions that stay, and groups the others.
+// solve follows the last add. It counts the transactions that stay, and groups the others into components.
 // If needsWhole is set, one stays unless the solver has had all its writes.
 func (s *solver) solve(needsWhole bool) {
 	for n := range s.len() {
-		if r := s.row(n); r.isOpen() && r.is&tangled != 0 {
+		if r := s.row(n); r.isOpen() && r.is&contended != 0 {
 			s.graph.AddKey(append(s.claims[:0], revert.Claim{Txn: r.id, Put: r.is&hasPut != 0, Held: r.reason(needsWhole) != pb.FixReason_NO_REASON}), nil)
 		}
 	}
@@ -187,14 +187,14 @@ func (s *solver) solve(needsWhole bool) {
 		case !r.isOpen():
 		case reason != pb.FixReason_NO_REASON:
 			s.stay(r, reason)
-		case r.is&tangled == 0:
-			r.is, r.group = r.is|grouped, n
+		case r.is&contended == 0:
+			r.is, r.component = r.is|grouped, n
 		case s.graph.Stays(r.id): // under a chosen transaction that stays
 			s.stay(r, pb.FixReason_OVERWRITTEN)
 		default:
 			r.is |= grouped
-			if r.group, _ = s.find(s.graph.Group(r.id)); r.group != n {
-				s.others[r.group] = append(s.others[r.group], n)
+			if r.component, _ = s.find(s.graph.Group(r.id)); r.component != n {
+				s.others[r.component] = append(s.others[r.component], n)
 			}
 		}
 	}
@@ -203,13 +203,13 @@ func (s *solver) solve(needsWhole bool) {
 			s.staleKeys[c.key] = true
 		}
 	}
-	s.graph, s.contested, s.tangledBytes = revert.Graph{}, nil, 0
+	s.graph, s.contested, s.contendedBytes = revert.Graph{}, nil, 0
 }
 
 // stay counts a transaction, and shows it by the lowest key that holds it, or else by the lowest of all.
 func (s *solver) stay(r *txnRow, reason pb.FixReason) {
 	var key, held []byte
-	s.eachClaim(r, func(k groupKey, why []byte) {
+	s.eachClaim(r, func(k componentKey, why []byte) {
 		if key == nil || len(why) > 0 && len(held) == 0 || len(why) > 0 == (len(held) > 0) && bytes.Compare(k.name, key) < 0 {
 			key, held = k.name, why
 		}
@@ -221,9 +221,9 @@ func (s *solver) stay(r *txnRow, reason pb.FixReason) {
 	}
 }
 
-// settle counts the groups, and passes on those that go. Each is valid until the next. It returns those that are stale, since they must be read again.
-func (s *solver) settle(limits Limits, goes func(*group)) (stale []*pb.FixGroup) {
-	g := new(group)
+// settle counts the components, and passes on those that go. Each is valid until the next. It returns those that are stale, since they must be read again.
+func (s *solver) settle(limits Limits, goes func(*component)) (stale []*pb.FixComponent) {
+	g := new(component)
 	decide := func() {
 		switch {
 		case g.stale:
@@ -238,12 +238,12 @@ func (s *solver) settle(limits Limits, goes func(*group)) (stale []*pb.FixGroup)
 	}
 	for _, k := range s.alone {
 		c := k.Claims[0]
-		key := groupKey{name: k.Key, exists: k.Exists, size: int(k.Size), source: k, put: true, claims: 1}
-		*g = group{members: g.members[:0].Append(c.Transaction, c.At), first: c.At, keys: append(g.keys[:0], key)}
+		key := componentKey{name: k.Key, exists: k.Exists, size: int(k.Size), source: k, put: true, claims: 1}
+		*g = component{members: g.members[:0].Append(c.Transaction, c.At), first: c.At, keys: append(g.keys[:0], key)}
 		decide()
 	}
 	for n := range s.len() {
-		if r := s.row(n); r.isOpen() && r.is&grouped != 0 && r.group == n {
+		if r := s.row(n); r.isOpen() && r.is&grouped != 0 && r.component == n {
 			s.load(g, n)
 			decide()
 		}

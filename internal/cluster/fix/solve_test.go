@@ -56,11 +56,11 @@ func TestReasonsToStay(t *testing.T) {
 			s.add(k)
 		}
 		s.solve(true)
-		groups := 0
-		s.settle(NodeLimits, func(*group) { groups++ })
+		components := 0
+		s.settle(NodeLimits, func(*component) { components++ })
 		a := s.account
-		if groups > 0 || a.Kept != 1 || a.Reasons[0].Reason != reason || string(a.Conflicts[0].Key) != "a" || !s.exceptions.Has(1, 1) {
-			t.Errorf("%v: %d groups go, with the account %v and the exceptions %x", reason, groups, a, s.exceptions)
+		if components > 0 || a.Kept != 1 || a.Reasons[0].Reason != reason || string(a.Conflicts[0].Key) != "a" || !s.exceptions.Has(1, 1) {
+			t.Errorf("%v: %d components go, with the account %v and the exceptions %x", reason, components, a, s.exceptions)
 		}
 	}
 }
@@ -79,11 +79,11 @@ func TestAnInvoiceAndAnAddTakeLittleMemory(t *testing.T) {
 		s.add(balance)
 	}
 	s.solve(true)
-	s.settle(NodeLimits, func(g *group) { l.enter(g) })
+	s.settle(NodeLimits, func(g *component) { l.enter(g) })
 	if each := (l.table.bytes() + l.balances.bytes) / txns; each > 130 || l.counts.Fixed != txns || l.balances.byKey["balance/00007"].sum.amount != -100*txns/accounts {
 		t.Errorf("each takes %d bytes, and the account is %v", each, &l.counts)
 	}
-	ref, _ := l.groupOf(54_321)
+	ref, _ := l.componentOf(54_321)
 	if lead := leadOf(l.wire(ref)); string(lead) != "invoice/000054321" {
 		t.Errorf("a transaction has the key %q", lead)
 	}

@@ -22,14 +22,14 @@ type table struct {
 	records [][]byte
 	// sources are the keys of which more is needed than a record has.
 	sources []*pb.FixKey
-	// others has the members of a group but for the one that names it.
+	// others has the members of a component but for the one that names it.
 	others map[txnRef][]txnRef
 	// staleKeys have a value that was worked out as if a transaction went that stays.
 	staleKeys map[recordRef]bool
 	scratch   []byte
 }
 
-// txnRef is a row, and stands for a group too. recordRef is a chunk and a place in it, and is never 0.
+// txnRef is a row, and stands for a component too. recordRef is a chunk and a place in it, and is never 0.
 type (
 	txnRef    int32
 	recordRef uint32
@@ -48,9 +48,9 @@ type txnRow struct {
 	// claims is the last of those that are free or held. If the row is given, it is an index in ledger.given.
 	claims recordRef
 	// unseen counts the writes that have yet to be added.
-	unseen int32
-	group  txnRef
-	is     txnFlags
+	unseen    int32
+	component txnRef
+	is        txnFlags
 }
 
 type txnFlags uint16
@@ -63,12 +63,12 @@ const (
 	hasPut
 	// hasOther is for a write that is neither free nor held.
 	hasOther
-	// tangled says that its fate may depend on other transactions'.
-	tangled
-	// grouped says that group is set. going is set only in the row that names a group, for as long as that is part of the plan.
+	// contended says that its fate may depend on other transactions'.
+	contended
+	// grouped says that component is set. going is set only in the row that names a component, for as long as that is part of the plan.
 	grouped
 	going
-	// given is for the members of a group that a worker has solved.
+	// given is for the members of a component that a worker has solved.
 	given
 )
 
@@ -164,9 +164,9 @@ func (t *table) addKey(k *pb.FixKey, keep bool) recordRef {
 	return t.store()
 }
 
-func (t *table) key(at recordRef) groupKey {
+func (t *table) key(at recordRef) componentKey {
 	in := t.record(at)
-	k := groupKey{record: at, name: slices.Clip(in.Bytes()), exists: in.Uvarint() != 0, guessable: in.Uvarint() != 0, size: int(in.Uvarint())}
+	k := componentKey{record: at, name: slices.Clip(in.Bytes()), exists: in.Uvarint() != 0, guessable: in.Uvarint() != 0, size: int(in.Uvarint())}
 	if source := in.Uvarint(); source != 0 {
 		k.source = t.sources[source-1]
 	}
@@ -181,7 +181,7 @@ func (t *table) addClaim(r *txnRow, key recordRef, c *pb.FixClaim) {
 }
 
 // eachClaim gives f each of a transaction's keys, with the packed reason if it is held there.
-func (t *table) eachClaim(r *txnRow, f func(k groupKey, why []byte)) {
+func (t *table) eachClaim(r *txnRow, f func(k componentKey, why []byte)) {
 	for at := r.claims; at != 0; {
 		in := t.record(at)
 		at = recordRef(in.Uvarint())
@@ -191,19 +191,19 @@ func (t *table) eachClaim(r *txnRow, f func(k groupKey, why []byte)) {
 	}
 }
 
-// load fills g with a group. Any number of tasks may call it while the table does not change.
-func (t *table) load(g *group, n txnRef) {
-	*g = group{ref: n, members: g.members[:0], keys: g.keys[:0], first: t.row(n).at}
+// load fills g with a component. Any number of tasks may call it while the table does not change.
+func (t *table) load(g *component, n txnRef) {
+	*g = component{ref: n, members: g.members[:0], keys: g.keys[:0], first: t.row(n).at}
 	take := func(r *txnRow) {
 		g.members, g.first = g.members.Append(r.id, r.at), min(g.first, r.at)
-		t.eachClaim(r, func(k groupKey, _ []byte) { g.keys = append(g.keys, k) })
+		t.eachClaim(r, func(k componentKey, _ []byte) { g.keys = append(g.keys, k) })
 	}
 	take(t.row(n))
 	for _, other := range t.others[n] {
 		take(t.row(other))
 	}
 	g.members = sorted(g.members)
-	slices.SortFunc(g.keys, func(a, b groupKey) int { return bytes.Compare(a.name, b.name) })
+	slices.SortFunc(g.keys, func(a, b componentKey) int { return bytes.Compare(a.name, b.name) })
 	merged := g.keys[:1]
 	for _, k := range g.keys[1:] {
 		if last := &merged[len(merged)-1]; last.record == k.record {
@@ -213,5 +213,5 @@ func (t *table) load(g *group, n txnRef) {
 		}
 	}
 	g.keys = merged
-	g.stale = len(t.staleKeys) > 0 && slices.ContainsFunc(merged, func(k groupKey) bool { return k.put && t.staleKeys[k.record] })
+	g.stale = len(t.staleKeys) > 0 && slices.ContainsFunc(merged, func(k componentKey) bool { return k.put && t.staleKeys[k.record] })
 }

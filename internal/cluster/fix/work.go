@@ -44,8 +44,8 @@ func (e *Env) Work(ctx context.Context, req *pb.FixWork) (*pb.FixResult, error) 
 	switch {
 	case req.Refresh:
 		err = w.refresh(ctx)
-	case len(req.Groups) > 0:
-		err = w.replan(ctx, req.Groups)
+	case len(req.Components) > 0:
+		err = w.replan(ctx, req.Components)
 	case req.Since != 0:
 		err = w.follow(ctx)
 	default:
@@ -133,23 +133,23 @@ func hullOf(first, second *pb.Span) *pb.Span {
 	return &pb.Span{Start: first.Start, End: second.End}
 }
 
-// solve decides some keys that lead to no others, counts them, and stages the puts that go. It returns the groups that are stale.
-func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*pb.FixGroup) {
+// solve decides some keys that lead to no others, counts them, and stages the puts that go. It returns the components that are stale.
+func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*pb.FixComponent) {
 	s := &solver{table: new(table), account: w.result.Account, again: again, withValues: w.stager != nil}
 	for _, k := range closed {
 		s.add(k)
 	}
 	s.solve(false)
 	if w.stager == nil {
-		stale = s.settle(w.Limits, func(*group) {})
+		stale = s.settle(w.Limits, func(*component) {})
 		w.result.Exceptions = append(w.result.Exceptions, s.exceptions...)
 		return stale
 	}
-	return s.settle(w.Limits, func(g *group) {
+	return s.settle(w.Limits, func(g *component) {
 		var links []byte
 		if again || shared(g.keys[0].source) {
 			wire := g.wire()
-			links, w.result.Groups = chain.AppendLink(nil, linkOf(wire, 0)), append(w.result.Groups, wire)
+			links, w.result.Components = chain.AppendLink(nil, linkOf(wire, 0)), append(w.result.Components, wire)
 		}
 		for _, k := range g.keys {
 			if !k.put {
@@ -162,12 +162,12 @@ func (w *worker) solve(closed []*pb.FixKey, again bool) (stale []*pb.FixGroup) {
 	})
 }
 
-// readGroups reads the keys of some groups, as if no other transaction were chosen.
-func (w *worker) readGroups(ctx context.Context, groups []*pb.FixGroup) (read []*pb.FixKey, _ error) {
+// readComponents reads the keys of some components, as if no other transaction were chosen.
+func (w *worker) readComponents(ctx context.Context, components []*pb.FixComponent) (read []*pb.FixKey, _ error) {
 	q := w.newQuery()
-	q.Again, q.First = true, groups[0].First
+	q.Again, q.First = true, components[0].First
 	var all [][]byte
-	for _, g := range groups {
+	for _, g := range components {
 		q.Only, q.First = append(q.Only, g.Transactions...), min(q.First, g.First)
 		for write := range writesOf(g) {
 			all = append(all, bytes.Clone(write.key))
@@ -185,10 +185,10 @@ func (w *worker) readGroups(ctx context.Context, groups []*pb.FixGroup) (read []
 	return read, nil
 }
 
-// replan solves some groups afresh. If they have been staged, it retracts the puts that no longer go.
-func (w *worker) replan(ctx context.Context, groups []*pb.FixGroup) error {
-	for stale := groups; len(stale) > 0; { // each has fewer members than it had
-		read, err := w.readGroups(ctx, stale)
+// replan solves some components afresh. If they have been staged, it retracts the puts that no longer go.
+func (w *worker) replan(ctx context.Context, components []*pb.FixComponent) error {
+	for stale := components; len(stale) > 0; { // each has fewer members than it had
+		read, err := w.readComponents(ctx, stale)
 		if err != nil {
 			return err
 		}
@@ -198,7 +198,7 @@ func (w *worker) replan(ctx context.Context, groups []*pb.FixGroup) error {
 		return nil
 	}
 	staged := w.staged()
-	for _, g := range groups {
+	for _, g := range components {
 		for write := range writesOf(g) {
 			if write.kind != pb.Write_ADD && !staged[string(write.key)] {
 				w.stager.retract(bytes.Clone(write.key))
@@ -217,13 +217,13 @@ func (w *worker) staged() map[string]bool {
 	return staged
 }
 
-// refresh stages some of the puts of groups that have been solved.
+// refresh stages some of the puts of components that have been solved.
 func (w *worker) refresh(ctx context.Context) error {
-	read, err := w.readGroups(ctx, w.Groups)
+	read, err := w.readComponents(ctx, w.Components)
 	if err != nil {
 		return err
 	}
-	for _, g := range w.Groups {
+	for _, g := range w.Components {
 		links := chain.AppendLink(nil, linkOf(g, 0))
 		for write := range writesOf(g) {
 			i, found := slices.BinarySearchFunc(read, write.key, func(k *pb.FixKey, key []byte) int { return bytes.Compare(k.Key, key) })

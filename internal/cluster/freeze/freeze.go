@@ -144,7 +144,7 @@ func (s Service) enforce(ctx context.Context, f *pb.Freeze) (*pb.Freeze, error) 
 	steps.Lap("record")
 	at, err := s.log(ctx, f)
 	if steps.Lap("freeze"); err == nil {
-		err = s.Order.AwaitCover(ctx, at)
+		err = s.Order.AwaitQuorumAck(ctx, at)
 	}
 	if steps.Lap("timekeepers"); err == nil {
 		defer steps.Lap("end")

@@ -122,7 +122,7 @@ func (tx *Tx) advanceFeedPin(f *pb.Feed) error {
 	if err == nil && (old == nil || f.Resolved >= old.Pin.At+step) {
 		// It stays due no sooner than it was, so that an outage of the whole cluster does not count as lag.
 		pin := &pb.Pin{Name: FeedPinPrefix + f.Name, Spans: f.Spans, At: f.Resolved, Owner: f.Owner, Expires: f.Resolved + step + f.MaxLag}
-		_, err = tx.putPin(w, pin, old.GetDue())
+		_, err = tx.putPin(w, pin, old.GetDue(), nil)
 	}
 	return err
 }

@@ -24,7 +24,7 @@ func (tx *Tx) PutPin(pin *pb.Pin) error {
 	if err != nil {
 		return err
 	}
-	_, err = tx.putPin(w, pin, 0)
+	_, err = tx.putPin(w, pin, 0, nil)
 	return err
 }
 
@@ -49,6 +49,9 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		if err != nil {
 			return err
 		}
+		if err := checkStillGranted(old, rights, also); err != nil {
+			return err
+		}
 		wanted := &pb.Pin{Name: pin.Name, Spans: pin.Spans, At: pin.At, Owner: pin.Owner, KeepsFrom: pin.KeepsFrom}
 		if pin.At == 0 {
 			if wanted.At, err = tx.readableFrom(w, slices.Concat(pin.Spans, old.GetPin().GetSpans()), pin.Name); err != nil {
@@ -61,9 +64,9 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		put := func(spans []*pb.Span) (*pb.Pin, error) {
 			wanted.Spans = spans
 			if old == nil {
-				return tx.putPin(w, wanted, 0)
+				return tx.putPin(w, wanted, 0, rights)
 			}
-			return tx.extendPin(w, old, wanted)
+			return tx.extendPin(w, old, wanted, rights)
 		}
 		for _, more := range also {
 			if len(more) == 0 {
@@ -77,6 +80,33 @@ func (db *DB) PutPin(ctx context.Context, pin *pb.Pin, ttl time.Duration, rights
 		return err
 	}, pinPrefix+pin.Name)
 	return stored.Pin, err
+}
+
+// checkStillGranted refuses to extend a pin that holds keys whose right has been revoked since it was last put.
+// A pin also holds keys that the cluster has added, which need no right, as do those that it is about to add.
+func checkStillGranted(old *pb.PinRecord, rights *pb.PinRights, added [][]*pb.Span) error {
+	if old == nil || rights == nil {
+		return nil
+	}
+	allowed := keys.Normalize(slices.Concat(rights.History, rights.Administers, slices.Concat(added...)))
+	if len(keys.Subtract(keys.Common(old.Pin.Spans, old.Granted), allowed)) > 0 {
+		return pb.Errorf(pb.Code_DENIED, "the pin %q holds keys whose history you may no longer read, so you cannot extend it; release it, or pin under another name", old.Pin.Name)
+	}
+	return nil
+}
+
+// grantsOver returns a user's grants of history that meet a pin's spans. They at most double the size of a large pin,
+// so a widened pin over very many grants records only the first of them.
+func grantsOver(spans []*pb.Span, rights *pb.PinRights) []*pb.Span {
+	granted := slices.DeleteFunc(slices.Clone(rights.GetHistory()), func(grant *pb.Span) bool { return len(keys.Overlapping(spans, grant)) == 0 })
+	room := max(smallPin, sizeOf(spans))
+	if sizeOf(granted) > room {
+		granted = keys.Common(granted, spans)
+	}
+	for sizeOf(granted) > room {
+		granted = granted[:len(granted)/2]
+	}
+	return granted
 }
 
 // LacksHistory reports whether PutPin has failed because some of the keys cannot be read at the pin's time.
@@ -114,7 +144,7 @@ func (tx *Tx) peekPins() (_ []Entry, err error) {
 }
 
 // extendPin passes the pin to the caller, or its old owner could release what the caller relies on.
-func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin, error) {
+func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin, rights *pb.PinRights) (*pb.Pin, error) {
 	w.postpone(record)
 	old := record.Pin
 	both := &pb.Pin{Name: old.Name, Spans: keys.Normalize(slices.Concat(old.Spans, wanted.Spans)), At: min(old.At, wanted.At), Owner: wanted.Owner}
@@ -122,7 +152,7 @@ func (tx *Tx) extendPin(w window, record *pb.PinRecord, wanted *pb.Pin) (*pb.Pin
 	if old.Expires != 0 && wanted.Expires != 0 {
 		both.Expires = max(old.Expires, wanted.Expires)
 	}
-	stored, err := tx.putPin(w, both, record.Due)
+	stored, err := tx.putPin(w, both, record.Due, rights)
 	if pb.Is(err, pb.Code_TOO_OLD) && wanted.At > old.At {
 		return nil, pb.Errorf(pb.Code_CONFLICT, "the pin %q holds its keys from %s, and the keys to add have no history from then; pin them under another name",
 			old.Name, hlc.Format(old.At))
@@ -211,7 +241,7 @@ func (tx *Tx) tooOld(at, edge int64) error {
 }
 
 // putPin stores a pin, which does not expire before paced time has reached due, and returns what it stored.
-func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
+func (tx *Tx) putPin(w window, pin *pb.Pin, due int64, rights *pb.PinRights) (*pb.Pin, error) {
 	stored := &pb.Pin{Name: pin.Name, At: pin.At, Owner: pin.Owner, Expires: pin.Expires}
 	if pin.KeepsFrom < pin.At {
 		stored.KeepsFrom = pin.KeepsFrom
@@ -228,7 +258,11 @@ func (tx *Tx) putPin(w window, pin *pb.Pin, due int64) (*pb.Pin, error) {
 	if stored.Spans, err = tx.fit(pin, held); err != nil {
 		return nil, err
 	}
-	tx.PutMessage(pinPrefix+pin.Name, &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now), Skipped: w.skipped()})
+	record := &pb.PinRecord{Pin: stored, Due: max(due, w.paced+pin.Expires-w.now), Skipped: w.skipped()}
+	if pb.GatePinGrants.OpenAt(w.settings.GetVersion()) {
+		record.Granted = grantsOver(stored.Spans, rights)
+	}
+	tx.PutMessage(pinPrefix+pin.Name, record)
 	return stored, nil
 }
 

@@ -53,8 +53,7 @@ func (tx *Tx) List(prefix string) ([]Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	tx.conditions = append(tx.conditions,
-		&pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: l.span.Start, End: l.span.End, At: tx.at})
+	tx.dependOnSpan(l.span)
 	byKey := map[string]Entry{}
 	for _, e := range stored {
 		byKey[e.Key] = e
@@ -67,6 +66,15 @@ func (tx *Tx) List(prefix string) ([]Entry, error) {
 		}
 	}
 	return inKeyOrder(byKey), nil
+}
+
+// NoneAbove reports whether no record under prefix comes after key. If so, the commit depends on that.
+func (tx *Tx) NoneAbove(prefix, key string) (bool, error) {
+	l := newListing(prefix, []Option{Limit(1)})
+	l.span.Start, l.keysOnly = keys.Next([]byte(key)), true
+	found, err := tx.scan(l)
+	tx.dependOnSpan(l.span)
+	return len(found) == 0, err
 }
 
 // Put stores value under key when the transaction commits.
@@ -95,6 +103,10 @@ func (tx *Tx) written(w *pb.Write) Entry {
 
 func (tx *Tx) dependOn(e Entry) {
 	tx.conditions = append(tx.conditions, &pb.Condition{Key: []byte(e.Key), At: e.At})
+}
+
+func (tx *Tx) dependOnSpan(span *pb.Span) {
+	tx.conditions = append(tx.conditions, &pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: span.Start, End: span.End, At: tx.at})
 }
 
 func (tx *Tx) commit() (bool, error) {

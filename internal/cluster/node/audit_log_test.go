@@ -41,7 +41,7 @@ func (l *lab) trustNow(m *machine, timeout time.Duration) error {
 	}
 	l.driver.Sleep(10 * time.Second)
 	w := ask(&pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore().GetWaiting()
-	trust := &pb.Request_Trust{Trust: &pb.Trust{Life: w.GetLife(), Stopped: w.GetUnreachable()}}
+	trust := &pb.Request_Trust{Trust: &pb.Trust{Incarnation: w.GetIncarnation(), Stopped: w.GetUnreachable()}}
 	if resp := ask(&pb.Request{Reason: "first", TimeoutMs: uint32(timeout.Milliseconds()), Op: trust}); resp.Error != nil {
 		return resp.Error
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// Callers date their changes by a time that the timekeepers have covered: see route/dates.go. This file keeps that time recent.
+// Callers date their changes by a time that a quorum of timekeepers has acked: see route/dates.go. This file keeps that time recent.
 
 const (
 	dateEvery = 250 * time.Millisecond
@@ -23,7 +23,7 @@ func (m *member) keepDateRecent() {
 	for sched.Sleep(m.ctx, m.rt, dateEvery) {
 		m.router.NoteDate(m.steward.Reached())
 		if at := m.knownTime() - oldestDate.Microseconds(); max(m.router.Date(), m.clock.SetAt()) < at && m.epochs.Current().Open() {
-			m.rounds.WantCover(at)
+			m.rounds.WantQuorumAck(at)
 			m.store.Wake()
 		}
 	}
@@ -39,7 +39,7 @@ func (m *member) withNewDate(req *pb.Request, reply func(*pb.Response)) func(*pb
 			reply(resp)
 			return
 		}
-		m.rounds.AfterCover(max(resp.Clock, m.clock.Now()), func(err error) {
+		m.rounds.AfterQuorumAck(max(resp.Clock, m.clock.Now()), func(err error) {
 			if resp.Date = m.router.Date(); err != nil {
 				resp.Error = pb.Errorf(pb.Code_STALE, "%s", pb.AsError(err).Message)
 			}

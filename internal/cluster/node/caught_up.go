@@ -10,7 +10,7 @@ import (
 // catchUp is the state of CaughtUp.
 type catchUp struct{ asking, done atomic.Bool }
 
-// CaughtUp is Ready, once every leader has said in this life that the node has all of its range. Only a leader can know that.
+// CaughtUp is Ready, once every leader has said in this incarnation that the node has all of its range. Only a leader can know that.
 // It never blocks: a call starts an inquiry, and a later one has the result. Ranges without a leader do not hold it back.
 func (n *Node) CaughtUp() bool {
 	if !n.Ready() {

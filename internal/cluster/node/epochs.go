@@ -33,7 +33,7 @@ func (m *member) loadEpochs() error {
 	} else if err != nil {
 		return err
 	}
-	m.epochs = epoch.NewHolder(epoch.Config{
+	m.epochs = epoch.NewTracker(epoch.Config{
 		Runtime: m.rt, Logger: m.log, Clock: m.clock, Self: m.id, Meta: m.records, Call: m.router.Node,
 		Nodes: func() []*pb.Node { return m.known.Load().Nodes }, Save: m.saveEpoch, Health: m.keeperHealth, Changed: m.epochChanged, Report: m.wake.Notify,
 	}, stored)
@@ -62,13 +62,13 @@ func (m *member) saveEpoch(e *pb.Epoch, urgent bool) error {
 
 func (m *member) keeperHealth() *pb.KeeperState {
 	return &pb.KeeperState{
-		Fit:       m.clock.IsSet() && m.store.Ceiling() != 0 && m.store.Serving() && !m.couldForgetSeal(),
+		Fit:       m.clock.IsSet() && m.store.ClockBound() != 0 && m.store.Serving() && !m.couldForgetSeal(),
 		Unwilling: m.stopping.Load() || m.store.Ailing(), Trusted: m.store.Trusted(), Continues: m.store.Continues(),
 	}
 }
 
 // couldForgetSeal reports whether the node must not yet help to end a small epoch. If it did, and then went back to an old disk,
-// it would have to be reminded by recalling from both neighbours. But a token that is still unused needs only its holder, who may never have heard.
+// it would have to be reminded by resyncing from both neighbours. But a token that is still unused needs only its holder, who may never have heard.
 func (m *member) couldForgetSeal() bool {
 	e := m.epochs.Current()
 	if !e.Open() {

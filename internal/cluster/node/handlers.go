@@ -28,6 +28,19 @@ func init() {
 	})
 }
 
+// A search for a range's leader may ask about other ranges too, once an answer has shown that the cluster version allows it.
+func init() {
+	serveInline[pb.Request_FindLeader](func(m *member, req *pb.Request, reply func(*pb.Response)) {
+		others := req.GetFindLeader().GetOthers()
+		m.store.Submit(req, func(resp *pb.Response) {
+			m.store.LeadsAny(others, func(leads bool) {
+				resp.ClusterVersion, resp.LeadsAnother = m.node.ClusterVersion(), leads
+				reply(resp)
+			})
+		})
+	})
+}
+
 // Membership, and what nodes ask each other.
 func init() {
 	serveOnAnyNode[pb.Request_Init]((*Node).found)
@@ -84,6 +97,7 @@ func init() {
 	serveInTask[pb.Request_PreviewRewind](rewinds)
 	serveInTask[pb.Request_GetLeftKeys](rewinds)
 	serveInTask[pb.Request_CountSlice](rewinds)
+	serveInTask[pb.Request_UseCache](rewinds)
 
 	freezes := func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		return freezesOf(m).Handle(ctx, req)

@@ -36,7 +36,7 @@ type lab struct {
 	hosts map[string][2][]string
 }
 
-// machine is what a test may change between two lives of a node.
+// machine is what a test may change between two incarnations of a node.
 type machine struct {
 	unused  []string // addresses at which its node does not listen
 	address string

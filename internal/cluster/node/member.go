@@ -56,7 +56,7 @@ type member struct {
 	control     *control.Controller
 	rounds      *timekeep.Rounds
 
-	epochs  *epoch.Holder
+	epochs  *epoch.Tracker
 	steward *epoch.Steward
 	reverts *epoch.RevertWatch
 
@@ -76,7 +76,7 @@ type member struct {
 	introduced atomic.Bool
 	metaDown   atomic.Bool // reports have been failing for a while
 	stopping   atomic.Bool
-	// rejoined is set once every replica has had a leader, and no leader can still count on a promise of the node's last life.
+	// rejoined is set once every replica has had a leader, and no leader can still count on a promise of the node's last incarnation.
 	// Until then, stopping another node would stall ranges.
 	rejoined atomic.Bool
 	catchUp  catchUp
@@ -157,7 +157,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
 		Memory: cfg.Memory, Tuning: cfg.Tuning, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		RunRecord: cfg.RunRecord, Epoch: m.epochs.Current().GetNumber(), Fatal: func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
-		NewLife: m.newLife, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
+		NewIncarnation: m.newIncarnation, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
 		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Oracle: m.rounds, MayQuote: rewind.MayQuote, Withheld: cfg.Withheld,
 	})
 	if err != nil {

@@ -96,7 +96,7 @@ type Node struct {
 	// founding is taken to lead a cluster's start, and entering to become a member.
 	founding, entering sched.Mutex
 	member             atomic.Pointer[member]
-	// enteredNow says that this life of the process made the folder a member's, so that it is no old copy.
+	// enteredNow says that this incarnation of the process made the folder a member's, so that it is no old copy.
 	enteredNow atomic.Bool
 	// starting is the cluster whose start the node leads, or 0.
 	starting atomic.Uint64

@@ -46,7 +46,7 @@ func (m *member) now(ctx context.Context) (int64, error) {
 	}
 }
 
-// askKeepers is now for the writes that the keepers have covered. That is all of them, unless the cluster is small.
+// askKeepers is now for the writes that a quorum of keepers has acked. That is all of them, unless the cluster is small.
 func (m *member) askKeepers(ctx context.Context) (at int64, small bool, err error) {
 	at, epoch, err := m.rounds.Now(ctx)
 	return at, epoch.GetSmall(), err
@@ -92,7 +92,7 @@ func (m *member) delegateInstant(ctx context.Context, in *pb.Instant) (int64, er
 // there is no answer: that range may be taking writes out of this node's sight.
 func (m *member) hearSmallCluster(ctx context.Context) error {
 	nodes := m.activeNodes()
-	// A node gives its status only once its clock has passed all that it reached in an earlier life.
+	// A node gives its status only once its clock has passed all that it reached in an earlier incarnation.
 	var heard int
 	var holders, leaders, leaderless uint32
 	ask := &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}

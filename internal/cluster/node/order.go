@@ -6,7 +6,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/timekeep"
 )
 
-// This file connects package timekeep to the node, and holds acknowledgements back until they are covered.
+// This file connects package timekeep to the node, and holds acknowledgements back until they are quorum-acked.
 // The wait before a write is stamped is in kv/order.
 
 func init() {
@@ -17,10 +17,10 @@ func init() {
 func (m *member) newRounds() *timekeep.Rounds {
 	return timekeep.New(timekeep.Config{
 		Runtime: m.rt, Clock: m.clock, Self: m.id, Epochs: m.epochs, Rejoined: m.rejoined.Load, Neighbour: m.lastNeighbour.Load,
-		InDoubt: m.reverts.InDoubt,
-		Nodes:   func() []*pb.Node { return m.known.Load().Nodes },
-		Ceiling: func() int64 { return m.store.Ceiling() },
-		Wake:    func() { m.store.Wake() },
+		InDoubt:    m.reverts.InDoubt,
+		Nodes:      func() []*pb.Node { return m.known.Load().Nodes },
+		ClockBound: func() int64 { return m.store.ClockBound() },
+		Wake:       func() { m.store.Wake() },
 		Send: func(to uint32, message *pb.RoundMessage) {
 			m.send(&pb.Packet{Cluster: m.cluster, From: m.id, To: to, Round: message})
 		},
@@ -40,11 +40,11 @@ func (m *member) inOrder(req *pb.Request, reply func(*pb.Response)) func(*pb.Res
 			return
 		}
 		// A range's quorum can stand for the keepers only at its leader, which has just heard from that quorum.
-		if m.rounds.Covered(at) || kind.Service == kinds.Range && m.rounds.EchoSuffices() {
+		if m.rounds.QuorumAcked(at) || kind.Service == kinds.Range && m.rounds.EchoSuffices() {
 			reply(resp)
 			return
 		}
-		m.rounds.AfterCover(at, func(err error) {
+		m.rounds.AfterQuorumAck(at, func(err error) {
 			if err != nil { // the sender tries again, and finds the commit
 				reply(pb.Failure(pb.Errorf(pb.Code_INTERRUPTED, "%s", pb.AsError(err).Message)))
 			} else {

@@ -79,7 +79,7 @@ func (m *member) hear(meet *pb.Control_Meet) {
 	}
 	news := slices.Clone(meet.GetNodes())
 	for i, n := range news {
-		// Another life has claimed another address under the same revision. Giving way makes this one claim its own again.
+		// Another incarnation has claimed another address under the same revision. Giving way makes this one claim its own again.
 		if self := m.self(); n.Id == m.id && n.Revision == self.Revision && n.Address != self.Address {
 			news[i] = n.CloneVT()
 			news[i].Revision++

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // A leader sends a write to one follower, and loses power before it has synced that. The follower hears nothing more.
@@ -112,29 +113,48 @@ func TestResendIsRefusedIfItsGapBeginsBeforeTraces(t *testing.T) {
 	t.Run("from 0.5.0", func(t *testing.T) { resendAfterAnUpgrade(t, pb.WritesTraced, false) })
 }
 
+// No release recorded the version at which a cluster was founded, so a change of the settings may have been the end of an upgrade.
+func TestNewKeyIsRefusedAfterARecoveryThoughAllWritesHaveTraces(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, dead, other := l.recoverAmidAnUpgrade(pb.WritesTraced, func(c *client.Client) {
+			_, err := c.Configure(ctx, client.Settings{Retention: 48 * time.Hour})
+			l.must(err)
+		})
+		_, err := c.Txn(ctx, client.Txn{IdempotencyKey: "new", Then: []client.Write{client.Put(dead.Span.Start, nil), client.Add([]byte(other), 1)}})
+		knownbug.Shows(t, "ebb ranges confirm resends", err)
+	})
+}
+
+// recoverAmidAnUpgrade founds a cluster at a version, and loses a range before its upgrade has ended. It also returns a key of a sound range.
+func (l *lab) recoverAmidAnUpgrade(version uint32, beforeTheLoss func(*client.Client)) (*client.Client, client.Range, string) {
+	machines := l.add(9)
+	for _, m := range machines {
+		l.upgrade(m, &pb.Versions{Oldest: version, Newest: version})
+	}
+	c, options := l.client(machines...), client.InitOptions{}
+	for _, key := range alphabet() {
+		options.SplitKeys = append(options.SplitKeys, []byte(key))
+	}
+	l.must(c.Init(ctx, options))
+	l.driver.Sleep(30 * time.Second)
+	ranges := l.ranges(c)[2:]
+	dead := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
+	other := l.apartFrom(c, dead)[0] + "/n"
+	for _, m := range machines { // one that is to be lost keeps the cluster at its version
+		if !slices.Contains(l.machinesOf(dead.Voters[:1]), m) {
+			l.upgrade(m, nil)
+			l.driver.Sleep(5 * time.Second)
+		}
+	}
+	beforeTheLoss(c)
+	l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
+	l.atVersion(c, uint32(pb.GateNewest))
+	return c, dead, other
+}
+
 func resendAfterAnUpgrade(t *testing.T, version uint32, refused bool) {
 	inLab(t, func(l *lab) {
-		machines := l.add(9)
-		for _, m := range machines {
-			l.upgrade(m, &pb.Versions{Oldest: version, Newest: version})
-		}
-		c, options := l.client(machines...), client.InitOptions{}
-		for _, key := range alphabet() {
-			options.SplitKeys = append(options.SplitKeys, []byte(key))
-		}
-		l.must(c.Init(ctx, options))
-		l.driver.Sleep(30 * time.Second)
-		ranges := l.ranges(c)[2:]
-		dead := ranges[slices.IndexFunc(ranges, func(r client.Range) bool { return slices.Min(r.Voters) > 3 })]
-		other := l.apartFrom(c, dead)[0] + "/n"
-		for _, m := range machines { // one that is to be lost keeps the cluster at its version
-			if !slices.Contains(l.machinesOf(dead.Voters[:1]), m) {
-				l.upgrade(m, nil)
-				l.driver.Sleep(5 * time.Second)
-			}
-		}
-		l.recover(c, client.RecoverOptions{Lost: dead.Voters[:2]})
-		l.atVersion(c, uint32(pb.GateNewest))
+		c, dead, other := l.recoverAmidAnUpgrade(version, func(*client.Client) {})
 		_, err := c.Txn(ctx, client.Txn{IdempotencyKey: "within", Then: []client.Write{client.Put(dead.Span.Start, nil)}})
 		l.must(err)
 		txn := client.Txn{IdempotencyKey: "across", Then: []client.Write{client.Put(dead.Span.Start, nil), client.Add([]byte(other), 1)}}

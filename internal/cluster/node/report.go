@@ -246,7 +246,7 @@ func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
 
 // fullReport lists the ranges that the node leads, and those that know no leader or, if asked, all the rest.
 //
-// While the meta range is down, every node asks every other for one. Each takes a ration of every turn, so together they would
+// While the meta range is down, every node asks every other for one. Each takes a slice of every turn, so together they would
 // make the turns longer than leases allow. They therefore go one at a time, and one whose asker has left is not begun.
 func (m *member) fullReport(ctx context.Context, everyReplica bool) (*pb.Report, error) {
 	return sched.WithLock(ctx, m.listing, func() (*pb.Report, error) { return m.composeFull(ctx, everyReplica) })

@@ -46,6 +46,7 @@ type restore struct {
 	// asked is the request, without what differs between calls.
 	asked    *pb.Restore
 	plan     *backup.Plan
+	patience backup.Patience
 	progress atomic.Pointer[pb.RestoreProgress]
 	// outcome is nil until it has ended.
 	outcome atomic.Pointer[error]
@@ -69,6 +70,8 @@ func (n *Node) followRestore(ctx context.Context, req *pb.Request) (*pb.Response
 	outcome, progress := r.outcome.Load(), r.progress.Load().CloneVT()
 	if outcome != nil {
 		progress.Done, err = true, *outcome
+	} else {
+		progress.Trouble = cmp.Or(progress.Trouble, r.patience.Trouble())
 	}
 	return &pb.Response{Result: &pb.Response_RestoreProgress{RestoreProgress: progress}}, err
 }
@@ -105,7 +108,7 @@ func (n *Node) leadRestore(r *restore, call uint64) error {
 		}
 	})
 	from, err := backup.Open(rt, n.cfg.Backups, r.asked.Url)
-	if err == nil && r.asked.At == 0 {
+	if from = from.With(&r.patience); err == nil && r.asked.At == 0 {
 		err = from.CheckLatest(ctx)
 	}
 	if err == nil {
@@ -171,8 +174,9 @@ func (r *restore) inheritRecords(ctx context.Context, records *meta.DB) error {
 	if r == nil {
 		return nil
 	}
-	r.plan.Inheritance.Restore = r.progress.Load()
-	return records.Inherit(ctx, r.plan.Inheritance)
+	h := r.plan.Inheritance
+	h.Restore, h.Records = r.progress.Load(), append(slices.Clip(h.Records), r.plan.SourceRecord())
+	return records.Inherit(ctx, h)
 }
 
 // loadAll completes a plan, and returns once every founder has filled its replicas.

@@ -13,10 +13,10 @@ func (n *Node) Reverted(evidence string) {
 	}
 }
 
-// newLife gives up the ids that the node had in memory, since it may have used them before it went back.
-func (m *member) newLife() {
+// newIncarnation gives up the ids that the node had in memory, since it may have used them before it went back.
+func (m *member) newIncarnation() {
 	m.router.NewLife()
-	m.epochs.NewLife()
+	m.epochs.NewIncarnation()
 	m.reverted.Store(true)
 	m.noteStray()
 	m.node.enteredNow.Store(false)

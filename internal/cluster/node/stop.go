@@ -7,7 +7,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// stopFile holds the record of the last clean stop. It stays after a start, for it names the life that
+// stopFile holds the record of the last clean stop. It stays after a start, for it names the incarnation that
 // wrote it, and no neighbour vouches for that one once it has met a later. Without the file a
 // start is like one after a crash, so trouble with it stops nothing.
 const stopFile = "stopped"

@@ -11,10 +11,10 @@ import (
 // A node that was given up may still run, and so may the original of a clone. Such a stray hears of no erasure, and gives
 // history until its lease runs out: see replica/erasure_doubt.go. So a node confirms no erasure before then.
 
-// strayWait allows for clocks that run at different rates, and for the neighbours to turn to a new life.
+// strayWait allows for clocks that run at different rates, and for the neighbours to turn to a new incarnation.
 const strayWait = replica.HistoryLease + replica.HistoryLease/5
 
-// noteStray says that a node has just been given up, or that this one has begun a life beside which the last may run on.
+// noteStray says that a node has just been given up, or that this one has begun an incarnation beside which the last may run on.
 func (m *member) noteStray() { m.straysUntil.Store(int64(m.rt.Mono() + strayWait)) }
 
 func (m *member) noteLosses(before, after []*pb.Node) {

@@ -34,7 +34,7 @@ func (c *usersCheck) passed(began time.Duration) {
 	}
 }
 
-// age returns how long ago that was, or Forever if there has been none in this life.
+// age returns how long ago that was, or Forever if there has been none in this incarnation.
 func (c *usersCheck) age(rt sched.Runtime) time.Duration {
 	if began := c.began.Load(); began != nil {
 		return rt.Mono() - *began

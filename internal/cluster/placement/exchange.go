@@ -66,8 +66,8 @@ func (b *balancer) exchange(from *node, t trade) bool {
 	for s := range sample(b.rng, to.shards, 4*exchangeLooks) {
 		// The difference of two noisy figures is noisier still, so it is doubted once more.
 		var change amounts
-		change.add(&heavy.size, 1-doubt)
-		change.add(&s.size, -1-doubt)
+		change.add(&heavy.size, 1-noiseMargin)
+		change.add(&s.size, -1-noiseMargin)
 		gain := min(swapGain(from, to, &change, t), swapGain(from, to, difference(heavy, s), t))
 		if gain > bestGain && t.allows(b, s, to, from) {
 			light, bestGain = s, gain

@@ -33,8 +33,8 @@ const (
 	// Past countLimit a count outweighs all bytes and load, so one hot range cannot empty its node of others.
 	countLimit  = 0.10
 	countWeight = 1e4
-	// doubt is how much of a gain in bytes or load is put down to noise, and added to a loss.
-	doubt = 0.2
+	// noiseMargin is how much of a gain in bytes or load is put down to noise, and added to a loss.
+	noiseMargin = 0.2
 	// leastGain is above rounding error and below any real gain.
 	leastGain = 1e-9
 )
@@ -78,7 +78,7 @@ func (n *node) gain(size *amounts, sign float64, from, to measure) (sum float64)
 			continue
 		}
 		if !m.isCount() {
-			gain -= doubt * math.Abs(gain)
+			gain -= noiseMargin * math.Abs(gain)
 		}
 		sum += gain
 	}

@@ -22,7 +22,9 @@ func (s *Service) Confirm(ctx context.Context, call *pb.Call, c *pb.ConfirmRecov
 	}
 	return s.Meta.For(call).Once(ctx, nil, func(tx *meta.Tx) error {
 		if c.Backups {
-			backup.ConfirmDestinations(tx, c.Urls)
+			if err := backup.ConfirmDestinations(tx, c.Urls); err != nil {
+				return err
+			}
 		}
 		if c.Resends {
 			if err := tx.ConfirmResends(); err != nil {

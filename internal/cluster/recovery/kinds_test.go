@@ -17,9 +17,9 @@ var sources = map[string]string{
 		meta.auditEntryPrefix meta.auditCallPrefix meta.recoveryPrefix rewind.spansPrefix rewind.tokenPrefix rewind.listRecordPrefix rewind.listPiecePrefix check.BackedUp`,
 	"all that any source has": `meta.nodePrefix meta.epochKey meta.erasedKey meta.erasurePrefix meta.horizonKey meta.nextRangeKey meta.skippedKey
 		freeze.BackedUp rewind.jobPrefix rewind.lastIDKey`,
-	"an operator, who is asked":          `backup.usedPrefix backup.jobPrefix meta.feedPrefix`,
+	"an operator, who is asked":          `backup.usedPrefix backup.forgottenPrefix backup.jobPrefix meta.feedPrefix`,
 	"the recovery, which writes it anew": `backup.unconfirmedKey meta.forgottenKey meta.abandonedKey meta.seededByKey meta.beganKey meta.pacedKey`,
-	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats backup.holdPrefix backup.expiredPrefix
+	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats backup.holdPrefix backup.expiredPrefix backup.purgePrefix
 		meta.hidingWaitsKey meta.purgingWaitsKey meta.confirmedKey meta.tickedKey meta.restoreKey meta.receiptPrefix meta.receiptFloorKey
 		rewind.beats rewind.priorityPrefix rewind.ticketPrefix node.formTicketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix
 		rewind.previewEntryPrefix rewind.previewPrefix fix.draftRecordPrefix fix.draftPiecePrefix check.progressPrefix`,

@@ -185,7 +185,7 @@ func (p *plan) members(first uint32, generation uint64) (members []*pb.Member) {
 	for len(members) < meta.Replicas && len(candidates) > 0 {
 		next := slices.MinFunc(candidates, func(a, b *answer) int { return slices.Compare(rank(a), rank(b)) })
 		candidates = slices.DeleteFunc(candidates, func(a *answer) bool { return a == next })
-		members = append(members, &pb.Member{Node: next.node.Id, Since: generation, Born: next.Life})
+		members = append(members, &pb.Member{Node: next.node.Id, Since: generation, Born: next.Incarnation})
 		zones[next.node.Zone]++
 		p.placed[next.node.Id]++
 	}

@@ -71,7 +71,7 @@ type Service struct {
 	ticket   uint64
 }
 
-// New returns a node's service, and deletes what an earlier life left of a backup.
+// New returns a node's service, and deletes what an earlier incarnation left of a backup.
 func New(cfg Config) (*Service, error) {
 	return &Service{Config: cfg, running: sched.NewMutex(cfg.Runtime), stepping: sched.NewMutex(cfg.Runtime)}, cfg.Scratch.FS.RemoveAll(cfg.Scratch.Dir)
 }

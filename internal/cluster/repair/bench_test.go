@@ -126,7 +126,7 @@ func (l *billing) fill() {
 		l.bill(times(l.old), times(l.later))
 	}
 	for i := range l.views {
-		l.views[i].Index.Seal(l.batch, l.now, chunkBytes)
+		l.views[i].ChangeIndex.Seal(l.batch, l.now, chunkBytes)
 	}
 	l.Now = l.now
 	l.must(errors.Join(l.batch.Commit(), l.engine.Flush()))
@@ -302,8 +302,8 @@ func BenchmarkIncident(b *testing.B) {
 			for i := range l.views { // as mark does, but without storing anything
 				v := &l.views[i]
 				v.Markers, v.Rewound = []*pb.Marker{{Spans: keys.Clip(p.Spans, v.Span), At: l.now, To: p.To, Job: 1, Rule: p.Rule}}, l.now
-				v.Index.NoteRewind(v.Markers[0], v.Staged)
-				v.Index.SkipRewind(l.engine.NewBatch(), l.now, chunkBytes)
+				v.ChangeIndex.NoteRewind(v.Markers[0], v.Staged)
+				v.ChangeIndex.SkipRewind(l.engine.NewBatch(), l.now, chunkBytes)
 			}
 			undo := New(p.env, Spec{Spans: p.Spans, To: l.now - 1, Rule: &pb.Rule{Undoes: l.now}})
 			defer undo.Close()

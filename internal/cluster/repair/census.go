@@ -39,6 +39,8 @@ type slice struct {
 	*table
 	// others is nil if the slice is held.
 	others *others
+	// cached is where its transactions can be looked up without any reading: see cached_slices.go.
+	cached address
 
 	// The rest says how to count it again. round is nil if it has never been summed.
 	round *round

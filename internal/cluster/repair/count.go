@@ -13,14 +13,18 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
-// CountSlice counts one slice of some node's plan, and keeps nothing.
+// CountSlice counts one slice of some node's plan, and keeps nothing unless it is asked to cache it.
 func (e *Env) CountSlice(ctx context.Context, req *pb.CountSlice) (*pb.SliceCount, error) {
 	e.learnRoutes(req)
 	c, err := e.count(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	return c.sum(), nil
+	result := c.sum()
+	if req.Cache {
+		result.Node, result.Cached = e.Node, c.cacheSlice()
+	}
+	return result, nil
 }
 
 // counting is a slice that is being counted.
@@ -28,25 +32,39 @@ type counting struct {
 	*Env
 	req   *pb.CountSlice
 	table *table
-	// wanted has the fingerprints of the wanted transactions, which all pass the sieve. times has their timestamps packed, if only those count.
-	wanted map[uint32]bool
-	sieve  sieve
-	times  []byte
+	wanted
+	// times has the timestamps of the wanted transactions packed, if only those count.
+	times []byte
 
 	// mu guards the rest.
 	mu     sync.Mutex
 	result *pb.SliceCount
 	// alone has the writes that are transactions by themselves.
 	alone totals
+	// everywhere has the finds of all its transactions, if it is to be cached.
+	everywhere []*pb.SliceCount_Find
 }
+
+// wanted has the fingerprints of some transactions, which all pass the sieve.
+type wanted struct {
+	prints map[uint32]bool
+	sieve  sieve
+}
+
+func want(txns []uint64) wanted {
+	w := wanted{make(map[uint32]bool, len(txns)), newSieve(uint64(len(txns)))}
+	for _, txn := range txns {
+		w.prints[chain.Fingerprint(txn)] = true
+		w.sieve.add(txn)
+	}
+	return w
+}
+
+func (w *wanted) has(print uint32) bool { return w.sieve.mayHave(print) && w.prints[print&allWrites] }
 
 func (e *Env) count(ctx context.Context, req *pb.CountSlice) (*counting, error) {
 	const usualWrites = 4 // of a transaction
-	c := &counting{Env: e, req: req, table: new(table), wanted: make(map[uint32]bool, len(req.Wanted)), sieve: newSieve(uint64(len(req.Wanted))), result: new(pb.SliceCount)}
-	for _, txn := range req.Wanted {
-		c.wanted[chain.Fingerprint(txn)] = true
-		c.sieve.add(txn)
-	}
+	c := &counting{Env: e, req: req, table: new(table), wanted: want(req.Wanted), result: new(pb.SliceCount)}
 	if req.OnlyWanted {
 		c.times = chain.PackTimes(slices.Sorted(slices.Values(req.WantedTimes)))
 	} else {
@@ -97,7 +115,11 @@ func appendGiven(given []byte, part int, writes []byte) []byte {
 func (c *counting) read(ctx context.Context, i int) error {
 	req, source := c.req, c.req.Sources[i]
 	query := &pb.ChainsQuery{To: req.To, Rule: req.Rule, Tally: source.Tally, Remains: source.Remains, SliceAfter: req.After, SliceUpTo: req.UpTo, SliceTimes: c.times}
-	err := c.readCensus(ctx, Reading{source.Spans, req.At}, query, func(covered *pb.Span, page *pb.PageResult) error {
+	spans, err := c.takeCached(ctx, i)
+	if err != nil || len(spans) == 0 {
+		return err
+	}
+	err = c.readCensus(ctx, Reading{spans, req.At}, query, func(covered *pb.Span, page *pb.PageResult) error {
 		if source.Remains && page.Earliest != 0 {
 			c.noteLeftGone()
 		}
@@ -139,10 +161,13 @@ func (e *Env) readCensus(ctx context.Context, r Reading, q *pb.ChainsQuery, take
 
 // take counts the census of some keys of a source, or without any, of a part that was given.
 func (c *counting) take(census *pb.Census, span *pb.Span, source, part uint32) error {
-	var prints []uint32
+	var prints, all []uint32
 	see := func(print uint32) {
-		if c.sieve.mayHave(print) && c.wanted[print&allWrites] {
+		if c.has(print) {
 			prints = append(prints, print)
+		}
+		if c.req.Cache && (len(all) == 0 || all[len(all)-1] != print) {
+			all = append(all, print)
 		}
 	}
 	for _, print := range census.GetAlone() {
@@ -163,14 +188,22 @@ func (c *counting) take(census *pb.Census, span *pb.Span, source, part uint32) e
 	if outOfTime && span != nil { // two slices would count it
 		return pb.Errorf(pb.Code_INTERNAL, "a range sent a write from outside the slice that it was asked for")
 	}
+	prints, all = distinct(prints), distinct(all)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if len(all) > 0 {
+		c.everywhere = append(c.everywhere, &pb.SliceCount_Find{Span: span.CloneVT(), Source: source, Part: part, Prints: all})
+	}
 	c.alone.add(totals{concerned: census.GetConcerned(), returning: census.GetReturning()})
 	if len(prints) > 0 {
-		slices.Sort(prints)
-		c.result.Finds = append(c.result.Finds, &pb.SliceCount_Find{Span: span, Source: source, Part: part, Prints: slices.Compact(prints)})
+		c.result.Finds = append(c.result.Finds, &pb.SliceCount_Find{Span: span, Source: source, Part: part, Prints: prints})
 	}
 	return err
+}
+
+func distinct(prints []uint32) []uint32 {
+	slices.Sort(prints)
+	return slices.Clone(slices.Compact(prints))
 }
 
 // sum returns what the plan is to keep.

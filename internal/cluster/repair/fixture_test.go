@@ -29,6 +29,8 @@ type store struct {
 	now     int64
 	values  map[string]int64
 	random  *rand.Rand
+	// alone marks the transactions of one write, as a node does.
+	alone bool
 
 	mu                  sync.Mutex
 	pageBytes, logBytes atomic.Int64
@@ -55,13 +57,13 @@ func openStore(tb testing.TB, options mvcc.Options, now int64, splits []string) 
 		v := &s.views[i]
 		var record []byte
 		for _, r := range records[v.Range] {
-			if r.Key == mvcc.IndexRecord {
+			if r.Key == mvcc.ChangeIndexRecord {
 				record = r.Value
 			}
 		}
-		index, err := mvcc.OpenIndex(v.Range, record, 0, 0) // whoever stored it sealed every tail
+		index, err := mvcc.OpenChangeIndex(v.Range, record, 0, 0) // whoever stored it sealed every tail
 		s.must(err)
-		v.Index = *index
+		v.ChangeIndex = *index
 	}
 	return s
 }
@@ -77,7 +79,7 @@ const chunkBytes = 32 << 10
 
 func (s *store) write(key string, v mvcc.Stored) {
 	s.batch.Write(mvcc.User, []byte(key), s.now, v)
-	index := &s.view([]byte(key)).Index
+	index := &s.view([]byte(key)).ChangeIndex
 	if index.Add([]byte(key), s.now, &v); index.TailBytes() >= chunkBytes {
 		index.Seal(s.batch, s.now-1, chunkBytes)
 	}
@@ -99,7 +101,7 @@ type op struct {
 func (s *store) commit(tag string, ops ...op) {
 	s.now += 1 + s.random.Int64N(20)
 	for _, o := range ops {
-		v := mvcc.Stored{Exists: true, Value: o.value, Tag: tag, Client: 1, Sequence: uint64(s.now), Count: uint64(len(ops))}
+		v := mvcc.Stored{Exists: true, Value: o.value, Tag: tag, Client: 1, Sequence: uint64(s.now), Count: uint64(len(ops)), Alone: s.alone && len(ops) == 1}
 		if o.value == nil {
 			s.values[o.key] += o.amount
 			v.Added, v.Amount, v.Value = true, o.amount, strconv.AppendInt(nil, s.values[o.key], 10)
@@ -180,8 +182,8 @@ func (s *store) mark(p *Plan, job uint64) {
 		if v := &s.views[i]; keys.Meet(p.Spans, []*pb.Span{v.Span}) {
 			v.Markers = append(v.Markers, &pb.Marker{Spans: keys.Clip(p.Spans, v.Span), At: s.now, To: p.To, Job: job, Rule: p.Rule})
 			v.Rewound = s.now
-			v.Index.NoteRewind(v.Markers[len(v.Markers)-1], v.Staged)
-			v.Index.SkipRewind(s.batch, s.now, chunkBytes)
+			v.ChangeIndex.NoteRewind(v.Markers[len(v.Markers)-1], v.Staged)
+			v.ChangeIndex.SkipRewind(s.batch, s.now, chunkBytes)
 		}
 	}
 	s.must(s.batch.Commit())

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -28,6 +29,14 @@ type nodeRouter interface {
 	Node(ctx context.Context, id uint32, req *pb.Request) (*pb.Response, error)
 }
 
+// peers returns the other nodes of a router that cannot say who leads what, if it knows of any.
+func (e *Env) peers() []uint32 {
+	if router, ok := e.Router.(interface{ Peers() []uint32 }); ok {
+		return router.Peers()
+	}
+	return nil
+}
+
 // cachingRouter is a Router that has a directory. *route.Router is one.
 type cachingRouter interface{ Directory() *route.Directory }
 
@@ -36,7 +45,10 @@ func (e *Env) attachRoutes(req *pb.CountSlice) {
 	if router, ok := e.Router.(cachingRouter); ok {
 		for _, source := range req.Sources {
 			for _, span := range source.Spans {
-				req.Routes = append(req.Routes, router.Directory().Packed(span, 0))
+				// A range may have hundreds of the spans, and every helper's request is in memory at once.
+				if packed, n := router.Directory().Packed(span, 0), len(req.Routes); n == 0 || !bytes.Equal(packed, req.Routes[n-1]) {
+					req.Routes = append(req.Routes, bytes.Clone(packed))
+				}
 			}
 		}
 	}

@@ -81,7 +81,7 @@ func followTheDamage(t *testing.T, forgotten int64) {
 	const good, bad, ranges = 300_000, 300, 3
 	s := newStore(t, numbered("", good/3), numbered("", 2*good/3))
 	for i := range s.views {
-		s.views[i].Index.LastRewound(forgotten)
+		s.views[i].ChangeIndex.LastRewound(forgotten)
 	}
 	to := s.now
 	for i := range bad {

@@ -220,7 +220,7 @@ func (p *Plan) countTorn() {
 		if _, listed := p.fates[t]; listed || !found && !p.switchedGone {
 			return
 		}
-		p.fates[t], p.cutting.torn = pb.Transaction_CUT, append(p.cutting.torn, t)
+		p.fates[t], p.cutting.torn = standing{fate: pb.Transaction_CUT}, append(p.cutting.torn, t)
 		if p.account.Cut++; !found {
 			p.unchecked++
 		}

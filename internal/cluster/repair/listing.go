@@ -167,7 +167,8 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 		if t.at > last {
 			break
 		}
-		fate, stays := p.fates[t]
+		standing, stays := p.fates[t]
+		fate := standing.fate
 		if p.discards() {
 			fate = pb.Transaction_DISCARDED
 		} else if p.cuts && !stays {

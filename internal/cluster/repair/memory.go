@@ -55,13 +55,14 @@ func (e *Env) Charge(bytes int64) (fits bool) {
 	if e.used.Add(bytes) > e.Memory && bytes > 0 && e.Reclaim != nil {
 		e.Reclaim()
 	}
+	e.trimCache()
 	return e.used.Load() <= e.Memory
 }
 
 // recharge counts what a plan has grown by, and returns once it may go on. Only one that is too large by itself is refused for good.
 func (p *Plan) recharge(ctx context.Context) error {
 	p.mu.Lock()
-	held := p.census.bytes() + p.graph.bytes() + p.ledgers.bytes + p.located
+	held := p.census.bytes() + p.graph.bytes() + p.ledgers.bytes + p.located + int64(len(p.fates)*standingBytes)
 	grown := held - p.held
 	p.held = held
 	p.mu.Unlock()
@@ -69,7 +70,7 @@ func (p *Plan) recharge(ctx context.Context) error {
 	if e.used.Add(grown) > limit && e.Reclaim != nil {
 		e.Reclaim()
 	}
-	if held > limit {
+	if e.trimCache(); held > limit {
 		return pb.Errorf(pb.Code_LIMIT, "the rewind concerns more transactions than fit in the %s that a node has for plans: "+
 			"take it in parts, by time or by span, or give the nodes more memory", text.Bytes(uint64(limit)))
 	}

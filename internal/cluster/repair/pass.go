@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -75,7 +74,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 	return s.parallel(ctx, len(more), s.env.readers(), func(ctx context.Context, i int) error { return s.run(ctx, more[i].rest, more[i].last) })
 }
 
-// watch returns a context that ends once alive has not been called for RangePatience.
+// watch returns a context that ends once alive has not been called for as long as a range may take.
 func (e *Env) watch(ctx context.Context) (_ context.Context, alive, stop func()) {
 	ctx, cancel := e.Runtime.WithCancel(ctx)
 	var heard atomic.Bool
@@ -83,7 +82,7 @@ func (e *Env) watch(ctx context.Context) (_ context.Context, alive, stop func())
 	watcher.Go(func() {
 		defer cancel()
 		for going := true; going; {
-			going = sched.Sleep(ctx, e.Runtime, RangePatience) && heard.Swap(false)
+			going = sched.Sleep(ctx, e.Runtime, patience(ctx)) && heard.Swap(false)
 		}
 	})
 	return ctx, func() { heard.Store(true) }, func() { cancel(); watcher.Wait() }
@@ -159,11 +158,8 @@ func (p *Plan) page(ctx context.Context, spans []*pb.Span, at int64, query *pb.P
 	return resp.GetPage(), err
 }
 
-// RangePatience is how long a range may take to answer: several elections.
-const RangePatience = 20 * time.Second
-
 func (e *Env) do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	ctx, cancel := e.Runtime.WithTimeout(ctx, RangePatience)
+	ctx, cancel := e.Runtime.WithTimeout(ctx, patience(ctx))
 	defer cancel()
 	return e.Router.Do(ctx, req)
 }

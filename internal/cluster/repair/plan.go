@@ -15,15 +15,18 @@
 // Later writes only add to the graph, so a plan follows live traffic at the cost of that traffic, and the last
 // step, inside the rewind's fence, is short however large the damage is.
 //
-// A plan lives in one node's memory. It depends only on history, so any node can make it again.
+// A plan lives in one node's memory, and grows with its exceptions. What would grow with the rewind is in many nodes' caches.
+// It depends only on history, so any node can make it again.
 package repair
 
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -64,10 +67,13 @@ type Env struct {
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
 	Memory  int64
 	Reclaim func()
+	// Spawn, if set, starts a task that ends with the node.
+	Spawn func(task func(context.Context))
 	Limits
 
 	used    atomic.Int64
 	reading queue
+	cache   cache
 }
 
 // Erased returns the set of erased keys. A plan reads them as any others, and must never name one.
@@ -93,7 +99,7 @@ type Limits struct {
 	FewRanges int
 	// CensusWrites is the most writes of a page that come with it, if a slice could read them instead.
 	CensusWrites uint64
-	// GivenBytes is the most of such censuses that a round keeps, however much memory there is. Slices read the rest again.
+	// GivenBytes is the most of such censuses that a round keeps, however much memory there is.
 	GivenBytes int64
 	// SliceWrites is the size of the smallest slices. A round with no more writes is not cut.
 	SliceWrites uint64
@@ -102,6 +108,11 @@ type Limits struct {
 	// A plan grows outward if one write in SparseRatio or fewer is chosen, and until it has more Suspects.
 	SparseRatio uint64
 	Suspects    int
+	// An undo has the slices cached of a round whose reading took SlowReading or more.
+	SlowReading time.Duration
+	// CacheBytes bounds the node's cache, however much memory there is. CacheLife is how long that keeps a round that nobody asks about.
+	CacheBytes int64
+	CacheLife  time.Duration
 }
 
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
@@ -109,10 +120,12 @@ var (
 	NodeLimits = Limits{
 		PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512,
 		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 16 << 10, SparseRatio: 32, Suspects: 64 << 10,
+		SlowReading: 3 * time.Second, CacheBytes: math.MaxInt64, CacheLife: 10 * time.Minute,
 	}
 	SmallLimits = Limits{
 		PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3,
-		CensusWrites: 2, GivenBytes: 100, SliceWrites: 4, LookUps: 2, SparseRatio: 1, Suspects: 12,
+		CensusWrites: 2, GivenBytes: 240, SliceWrites: 4, LookUps: 2, SparseRatio: 1, Suspects: 12,
+		CacheBytes: 8 << 10, CacheLife: 3 * time.Second,
 	}
 )
 
@@ -121,6 +134,7 @@ func (l Limits) Thinned() Limits {
 	small := SmallLimits
 	l.FewRanges, l.LookUps, l.SparseRatio = small.FewRanges, small.LookUps, small.SparseRatio
 	l.CensusWrites, l.GivenBytes, l.SliceWrites = small.CensusWrites, small.GivenBytes, small.SliceWrites
+	l.SlowReading, l.CacheLife = small.SlowReading, small.CacheLife
 	return l
 }
 
@@ -153,6 +167,7 @@ type Plan struct {
 	env            *Env
 	// abridged says that every node can abridge its chains.
 	abridged bool
+	worth    worth
 	outward  outward
 	// read tiles Spans with how far they have been read. unfinished is the keys that are as the last Advance left them.
 	read       []Reading
@@ -187,7 +202,7 @@ type Plan struct {
 	// exceptions, account and fates are as of the last Solve. If the rewind cuts, fates has the transactions that stay, whole or in part.
 	exceptions bitset
 	account    *pb.Account
-	fates      map[transaction]pb.Transaction_Fate
+	fates      map[transaction]standing
 	cutting    cutting
 	described
 	staging
@@ -231,7 +246,9 @@ func (p *Plan) At() (at int64) {
 
 // Advance reads what has been written up to a timestamp, which is at least At.
 func (p *Plan) Advance(ctx context.Context, at int64) error {
-	if p.firstRead == 0 && !p.outward.tried {
+	began := p.env.Runtime.Mono()
+	if ctx = patient(ctx, p); p.firstRead == 0 && !p.outward.tried {
+		p.worth.began = began
 		defer p.env.reading.join(p)()
 		if p.abridged && p.discards() && p.Rule.Undoes == 0 {
 			return growOutward(ctx, p, at)
@@ -249,6 +266,7 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	})
 	Lap(ctx, "read")
 	if p.round = nil; err == nil && round != nil {
+		round.caches = worthCaching(p, p.env.Runtime.Mono()-began)
 		err = p.endRound(ctx, round)
 		Lap(ctx, "count")
 	}
@@ -283,7 +301,7 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 	if p.unfinished.Spans = keys.Subtract(p.unfinished.Spans, keys.Normalize(spans)); len(p.unfinished.Spans) > 0 {
 		p.read = append(p.read, p.unfinished)
 	}
-	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
+	return p.parallel(patient(ctx, p), len(fenced), len(fenced), func(ctx context.Context, i int) error {
 		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since})
 	})
 }
@@ -301,7 +319,7 @@ func Unfinished(p *Plan, fenced []Reading) (rest []Reading) {
 // Confirm is for inside the fence too. It fails with ErrStale if a rewind that commits at a timestamp would tear apart
 // what another has switched since the last Advance, perhaps in keys that are not fenced.
 func (p *Plan) Confirm(ctx context.Context, fenced []Reading, commit int64) error {
-	return p.readSwitched(ctx, fenced, commit-1, true)
+	return p.readSwitched(patient(ctx, p), fenced, commit-1, true)
 }
 
 func (p *Plan) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {
@@ -310,19 +328,5 @@ func (p *Plan) parallel(ctx context.Context, n, width int, f func(ctx context.Co
 
 // parallel calls f for 0 to n-1, and returns the first error. That ends the others.
 func (e *Env) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {
-	ctx, cancel := e.Runtime.WithCancel(route.FanOut(ctx, n))
-	defer cancel()
-	var first atomic.Pointer[error]
-	sched.Parallel(e.Runtime, n, width, func(i int) {
-		if first.Load() != nil {
-			return
-		}
-		if err := f(ctx, i); err != nil && first.CompareAndSwap(nil, &err) {
-			cancel()
-		}
-	})
-	if err := first.Load(); err != nil {
-		return *err
-	}
-	return nil
+	return sched.FirstError(ctx, e.Runtime, n, width, f)
 }

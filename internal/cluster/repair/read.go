@@ -161,11 +161,11 @@ func (p *Plan) takePage(ctx context.Context, source *source, covered *pb.Span, q
 	if err := chains.Unpack(page.Chains, q.To); err != nil {
 		return err
 	}
-	part := &part{span: covered}
+	part, cached := &part{span: covered}, cachePage(ctx, p, source, covered, page)
 	p.mu.Lock()
 	err := p.takeChains(part, q, &chains)
 	if p.located += int64(4 * cap(part.prints)); err == nil {
-		err = p.gather(part, source, page.Census)
+		err = p.gather(part, source, page.Census, cached)
 		p.addPart(part)
 	}
 	if q.Summary {

@@ -15,7 +15,7 @@ import (
 
 // A round reads the spans and the left keys from one timestamp to another, and counts their writes once all its pages are in.
 // A page brings its census along if that is small, or if the range could not cheaply find it again. Otherwise it says only
-// how many writes it has, and when.
+// how many writes it has, and when. Once the round has many censuses, it passes them on to other nodes: see cached_pages.go.
 //
 // A round with few writes is counted here, in the census's last slice. A larger one is cut into slices. Its checksum usually
 // gives the totals, and otherwise each slice is counted by some node. That node is given the slice's share of the censuses that came along, and reads the rest from the ranges.
@@ -24,13 +24,16 @@ type round struct {
 	sources   []*source
 	// given has the parts whose censuses came along, as the slices number them.
 	given []*part
-	// sent is the size of all the censuses that came along, kept or not.
+	// sent is the size of all the censuses that came along, but for those that have been cached.
 	sent int64
+	caching
 	// helpers lead the ranges of the other parts.
 	helpers []uint32
 	// checksum is that of all its writes. summedWhole says that it has given the totals, so the slices have none of their own.
 	checksum    chain.Checksum
 	summedWhole bool
+	// caches says that its slices are to be cached as they are counted.
+	caches bool
 }
 
 // source is one reading of some spans, and the parts in which it found writes that count.
@@ -53,6 +56,8 @@ type gathering struct {
 	when    period
 	// omitted says that slices read its census from the ranges. whole says that prints has every write.
 	omitted, whole bool
+	// cached is where slices may find its census, though it is omitted.
+	cached address
 }
 
 // beginRound starts one that reads up to a timestamp. It returns nil if the last reading, which was inside a fence, has left the
@@ -80,7 +85,7 @@ func (p *Plan) newSource(r Reading, q *pb.ChainsQuery) *source {
 }
 
 // gather takes a page's census. Outside a round it is counted at once.
-func (p *Plan) gather(part *part, s *source, c *pb.Census) error {
+func (p *Plan) gather(part *part, s *source, c *pb.Census, cached address) error {
 	part.gathering = gathering{source: s, census: c, entered: c.GetEntered(), when: period{c.GetFirstEntered(), c.GetLastEntered()}, omitted: c.GetOmitted()}
 	if p.census.lastChosen = max(p.census.lastChosen, c.GetLastChosen()); part.entered == 0 {
 		return nil
@@ -91,13 +96,19 @@ func (p *Plan) gather(part *part, s *source, c *pb.Census) error {
 	}
 	p.round.checksum.Merge(c.Checksum, c.Entered)
 	c.Checksum = nil
-	// Reading a census again may be slow, but it is better than having no room for the plan.
-	s.parts, p.round.sent = append(s.parts, part), p.round.sent+censusBytes(c)
-	if !s.spanDeletes && p.round.sent > min(p.env.Memory/3, p.env.GivenBytes) {
+	if s.parts, part.cached = append(s.parts, part), cached; cached.id != 0 {
+		p.omit(part)
+		return nil
+	}
+	// Slices would read the page's versions again, but that is better than having no room for the plan.
+	if p.round.sent += censusBytes(c); !s.spanDeletes && p.round.sent > givenRoom(p.env) {
 		p.omit(part)
 	}
 	return nil
 }
+
+// givenRoom returns how many bytes of censuses a round may keep.
+func givenRoom(e *Env) int64 { return min(e.Memory/3, e.GivenBytes) }
 
 func censusBytes(c *pb.Census) int64 { return int64(len(c.Writes) + 4*len(c.Alone) + 8*len(c.Samples)) }
 
@@ -178,7 +189,7 @@ func (p *Plan) endRound(ctx context.Context, r *round) error {
 	}
 	cut := r.cut(all, packed, int((packed+size-1)/size))
 	p.census.cut(cut)
-	r.summedWhole = p.sumWhole(r, all, cut)
+	r.summedWhole = !r.caches && p.sumWhole(r, all, cut)
 	if err := p.deal(r, all, cut); err != nil {
 		return err
 	} else if r.summedWhole {
@@ -229,9 +240,9 @@ func (e *Env) mostSliceWrites() uint64 {
 func (e *Env) leadersOf(ctx context.Context, spans []*pb.Span) ([]uint32, error) {
 	router, ok := e.Router.(wideRouter)
 	if !ok {
-		return nil, nil
+		return e.peers(), nil
 	}
-	ctx, cancel := e.Runtime.WithTimeout(ctx, RangePatience)
+	ctx, cancel := e.Runtime.WithTimeout(ctx, patience(ctx))
 	defer cancel()
 	division, err := router.Divide(ctx, spans)
 	if err != nil {
@@ -255,7 +266,9 @@ func (p *Plan) omitTogether(parts []*part) {
 		}
 		if slices.ContainsFunc(parts[:n], func(part *part) bool { return part.omitted }) {
 			for _, part := range parts[:n] {
-				p.omit(part)
+				if p.omit(part); n > 1 {
+					part.cached = address{}
+				}
 			}
 		}
 		parts = parts[n:]
@@ -292,7 +305,7 @@ func (p *Plan) deal(r *round, parts []*part, cut []*slice) error {
 	for _, part := range parts {
 		if !part.omitted {
 			p.keepAlone(part, r.summedWhole)
-			r.given = append(r.given, part)
+			r.given, p.located = append(r.given, part), p.located-int64(len(part.census.Writes))
 		}
 	}
 	hands, errs := make([][][]byte, min(sifters, len(r.given))), make([]error, sifters)
@@ -301,23 +314,33 @@ func (p *Plan) deal(r *round, parts []*part, cut []*slice) error {
 		for i := h; i < len(r.given) && errs[h] == nil; i += len(hands) {
 			p.env.Runtime.Yield()
 			errs[h] = dealWrites(ofPart, r.given[i].census.Writes, p.To, cut)
+			r.given[i].census.Writes = nil // or they would all be in memory twice
 			for j, writes := range ofPart {
 				if len(writes) > 0 {
 					hand[j], ofPart[j] = appendGiven(hand[j], i, writes), writes[:0]
 				}
 			}
 		}
+		for j := range hand {
+			hand[j] = slices.Clone(hand[j]) // without its room to grow
+		}
 		hands[h] = hand
 	})
+	var dealt int64
 	for h, hand := range hands {
 		if errs[h] != nil {
 			return errs[h]
 		}
 		for j, given := range hand {
 			if len(given) > 0 {
-				cut[j].given, p.located = append(cut[j].given, given), p.located+int64(cap(given))
+				cut[j].given, dealt = append(cut[j].given, given), dealt+int64(cap(given))
 			}
 		}
+	}
+	// A helper is sent a copy of its slices' shares, and the node's other messages wait behind those.
+	const sentShare = 16
+	if p.located += dealt; dealt > 0 {
+		r.helpers = r.helpers[:min(int64(len(r.helpers)), 1+p.env.Memory/sentShare*int64(len(cut))/dealt/slicesPerNode)]
 	}
 	for _, part := range parts {
 		p.dropCensus(part)

@@ -58,7 +58,7 @@ func TestEveryWriteToALeftKeyIsCounted(t *testing.T) {
 	for i := range 1000 { // so that the index is worth asking
 		s.commit("good", put(numbered("other/", i), "x"))
 	}
-	s.view([]byte("next")).Index.Seal(s.batch, s.now, chunkBytes)
+	s.view([]byte("next")).ChangeIndex.Seal(s.batch, s.now, chunkBytes)
 	p := s.plan(to, pb.Rule_KEEP, keys.Prefix([]byte("n")), keys.Prefix([]byte("o")))
 	if s.round(p, 1); p.Account().Undone != bad || p.Account().Outside != 0 {
 		t.Errorf("the account is %v", p.Account())

@@ -12,7 +12,7 @@ import (
 // A slice is counted for one of three reasons:
 //
 //	to sum it       once, as its round ends, unless its checksum is enough. That gives its totals, and the entries and whereabouts of its exceptions so far.
-//	to look up      transactions that have become exceptions since. Only their timestamps are read.
+//	to look up      transactions that have become exceptions since. Only their timestamps are read, unless it is cached.
 //	to hold it      if the plan must know of its other transactions. The new table replaces its totals and entries.
 //
 // Each time the ranges are read as of the round's timestamp, so the answers agree, and none waits for a fence. Only left keys
@@ -24,6 +24,8 @@ type task struct {
 	wanted []transaction
 	// onlyWanted is as in pb.CountSlice, and skipsLeft spares the left keys.
 	onlyWanted, skipsLeft bool
+	// cache has its one slice cached.
+	cache bool
 	// sources are those of the request.
 	sources []*source
 }
@@ -32,22 +34,32 @@ type task struct {
 func (p *Plan) request(t *task) *pb.CountSlice {
 	first, last := t.slices[0], t.slices[len(t.slices)-1]
 	req := &pb.CountSlice{To: p.To, Rule: p.outward.narrow(p.Rule), At: first.round.at, After: first.after, UpTo: last.upTo, Writes: first.writes, OnlyWanted: t.onlyWanted}
+	req.Cache, req.CacheEntries = t.cache, t.cache && p.cuts
 	for _, s := range t.slices {
 		req.Given = append(req.Given, s.given...)
 	}
-	for _, txn := range t.wanted {
-		req.Wanted, req.WantedTimes = append(req.Wanted, txn.txn), append(req.WantedTimes, txn.at)
-	}
+	req.Wanted, req.WantedTimes = columns(t.wanted)
 	for _, s := range t.sources {
 		var spans []*pb.Span
+		var cached []address
 		for _, part := range s.parts {
 			if t.reaches(part) {
-				spans = append(spans, part.span)
+				spans, cached = append(spans, part.span), append(cached, part.cached)
 			}
 		}
-		req.Sources = append(req.Sources, &pb.CountSlice_Source{Spans: keys.Common(s.Spans, keys.Normalize(spans)), Tally: s.tally, Remains: s.remains})
+		source := &pb.CountSlice_Source{Spans: keys.Common(s.Spans, keys.Normalize(spans)), Tally: s.tally, Remains: s.remains, Cached: byNode(cached)}
+		req.Sources = append(req.Sources, source)
 	}
 	return req
+}
+
+// columns returns the hashes and the timestamps of some transactions.
+func columns(txns []transaction) (hashes []uint64, times []int64) {
+	hashes, times = make([]uint64, len(txns)), make([]int64, len(txns))
+	for i, t := range txns {
+		hashes[i], times[i] = t.txn, t.at
+	}
+	return hashes, times
 }
 
 // prepare finds the sources that a task must read.
@@ -82,6 +94,9 @@ type place struct {
 
 func (w *whereabouts) add(t *task, finds []*pb.SliceCount_Find) error {
 	given := t.slices[0].round.given
+	if w.bySpan == nil {
+		w.bySpan = map[place]*part{}
+	}
 	for _, find := range finds {
 		var span *pb.Span
 		var from *source
@@ -110,9 +125,6 @@ func (w *whereabouts) add(t *task, finds []*pb.SliceCount_Find) error {
 
 // runTasks has some tasks of one round counted. take is given their counts, one at a time.
 func (p *Plan) runTasks(ctx context.Context, tasks []*task, where *whereabouts, take func(*task, *pb.SliceCount)) error {
-	if where.bySpan == nil {
-		where.bySpan = map[place]*part{}
-	}
 	meter := meterOf(ctx)
 	meter.begin(pb.Progress_COUNTING, len(tasks))
 	return p.env.countAll(ctx, len(tasks), helpersFor(tasks), func(i int) *pb.CountSlice { return p.request(tasks[i]) }, func(i int, count *pb.SliceCount) error {
@@ -121,7 +133,9 @@ func (p *Plan) runTasks(ctx context.Context, tasks []*task, where *whereabouts, 
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		take(tasks[i], count)
+		if take(tasks[i], count); tasks[i].cache {
+			tasks[i].slices[0].cached = address{count.Node, count.Cached}
+		}
 		return where.add(tasks[i], count.Finds)
 	})
 }
@@ -146,7 +160,9 @@ func (p *Plan) keep(ctx context.Context, where *whereabouts) error {
 // unnoted returns the transactions of those of some nodes that have not been noted, in commit order, and takes them to be noted now.
 func (p *Plan) unnoted(nodes bitset) (txns []transaction) {
 	p.noted = append(p.noted, make(bitset, max(len(nodes)-len(p.noted), 0))...)
-	for n := range nodes.without(p.noted).all() {
+	nodes = nodes.without(p.noted)
+	txns = make([]transaction, 0, nodes.count())
+	for n := range nodes.all() {
 		if p.noted.set(n, true); n != root {
 			txns = append(txns, p.transactionOf(n))
 		}
@@ -171,7 +187,7 @@ func (p *Plan) sumSlices(ctx context.Context, r *round, cut []*slice) error {
 	earlier, wanted := cutAt(p.unnoted(p.firm), r.since)
 	tasks := make([]*task, len(cut))
 	for i := range cut {
-		tasks[i] = (&task{slices: cut[i : i+1]}).prepare()
+		tasks[i] = (&task{slices: cut[i : i+1], cache: r.caches}).prepare()
 		tasks[i].wanted, wanted = cutAt(wanted, cut[i].upTo)
 	}
 	var where whereabouts
@@ -224,7 +240,12 @@ func (p *Plan) noteTransactions(ctx context.Context, txns []transaction) error {
 // Unless it is for a listing, it needs the left keys only to tell whether a transaction is whole. They may be down.
 func (p *Plan) lookUp(ctx context.Context, txns []transaction, lists bool, take func(entry)) (*whereabouts, error) {
 	where := new(whereabouts)
-	for tasks := p.lookUpTasks(txns, lists); len(tasks) > 0; {
+	tasks, cached := p.lookUpTasks(txns, lists)
+	lost, err := askCaches(ctx, p, cached, where, take)
+	if err != nil {
+		return nil, err
+	}
+	for tasks = append(tasks, lost...); len(tasks) > 0; {
 		n := 1
 		for n < len(tasks) && tasks[n].slices[0].round == tasks[0].slices[0].round {
 			n++
@@ -242,13 +263,17 @@ func (p *Plan) lookUp(ctx context.Context, txns []transaction, lists bool, take 
 }
 
 // lookUpTasks puts together the slices that have few of some transactions. One that has many is read whole.
-func (p *Plan) lookUpTasks(txns []transaction, lists bool) (tasks []*task) {
+// One that is cached has a task like that which cached it.
+func (p *Plan) lookUpTasks(txns []transaction, lists bool) (tasks, cached []*task) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for len(txns) > 0 {
 		s := p.census.sliceAt(txns[0].at)
 		var wanted []transaction
 		if wanted, txns = cutAt(txns, s.upTo); s.round == nil {
+			continue
+		} else if s.cached.id != 0 {
+			cached = append(cached, (&task{slices: []*slice{s}, wanted: wanted, cache: true}).prepare())
 			continue
 		}
 		if n := len(tasks); n == 0 || tasks[n-1].slices[0].round != s.round || len(tasks[n-1].wanted)+len(wanted) > p.env.LookUps {
@@ -261,7 +286,7 @@ func (p *Plan) lookUpTasks(txns []transaction, lists bool) (tasks []*task) {
 	for _, t := range tasks {
 		t.prepare()
 	}
-	return tasks
+	return tasks, cached
 }
 
 func (p *Plan) holdAll(ctx context.Context) error {

@@ -23,6 +23,8 @@ const (
 // Solve works out the exceptions and the account, as of what has been read.
 func (p *Plan) Solve(ctx context.Context) error {
 	defer Lap(ctx, "solve")
+	defer func() { p.worth.took = Worth(p) }()
+	ctx = patient(ctx, p)
 	if err := p.checkRuleSize(ctx); err != nil {
 		return err
 	}
@@ -171,18 +173,26 @@ func (p *Plan) holdCut(ctx context.Context) error {
 	switch {
 	case p.switchedGone:
 		return p.holdAll(ctx)
-	case p.Rule.Undoes != 0 && p.summary == nil: // it cuts only those that a search has found
+	case p.Rule.Undoes != 0: // it cuts only those that a search has found
 		return nil
 	}
 	return p.hold(ctx, func(s *slice) bool { return s.others.short > 0 })
 }
 
+// standing is the fate of a transaction, and how many of its writes stay.
+type standing struct {
+	fate    pb.Transaction_Fate
+	staying uint32
+}
+
+// standingBytes is about what one takes in a map.
+const standingBytes = 40
+
 // cutting is what findCuts has worked out, for the exceptions in counted.
 type cutting struct {
 	counted bitset
-	// staying counts those of each transaction, and totals the transactions of each fate.
-	staying map[transaction]uint32
-	totals  map[pb.Transaction_Fate]uint64
+	// totals counts the transactions of each fate.
+	totals map[pb.Transaction_Fate]uint64
 	// torn are the transactions that countTorn has since added to the fates.
 	torn []transaction
 }
@@ -192,22 +202,22 @@ type cutting struct {
 func (p *Plan) findCuts() {
 	c := &p.cutting
 	if p.fates == nil || p.Rule.Undoes == 0 {
-		*c = cutting{staying: make(map[transaction]uint32), totals: make(map[pb.Transaction_Fate]uint64)}
-		p.fates = make(map[transaction]pb.Transaction_Fate)
+		*c = cutting{totals: make(map[pb.Transaction_Fate]uint64)}
+		p.fates = make(map[transaction]standing)
 	}
 	for _, t := range c.torn {
 		delete(p.fates, t)
 	}
 	for n := range p.exceptions.xor(c.counted).all() {
 		t := p.transactionOf(n)
-		writes := c.staying[t]
+		was := p.fates[t]
+		writes := was.staying
 		if writes > 0 {
-			c.totals[p.fates[t]]--
+			c.totals[was.fate]--
 		}
 		if p.exceptions.has(n) {
 			writes++
 		} else if writes--; writes == 0 {
-			delete(c.staying, t)
 			delete(p.fates, t)
 			continue
 		}
@@ -215,7 +225,7 @@ func (p *Plan) findCuts() {
 		if writes == p.census.switches(t) {
 			fate = pb.Transaction_KEPT
 		}
-		c.staying[t], p.fates[t] = writes, fate
+		p.fates[t] = standing{fate, writes}
 		c.totals[fate]++
 	}
 	c.counted, c.torn = p.exceptions, nil
@@ -225,8 +235,8 @@ func (p *Plan) findCuts() {
 // goes reports whether a rewind that is no undo takes back any of a transaction that it concerns.
 func (p *Plan) goes(t transaction) bool {
 	if p.cuts {
-		fate, listed := p.fates[t]
-		return !listed || fate == pb.Transaction_CUT
+		s, listed := p.fates[t]
+		return !listed || s.fate == pb.Transaction_CUT
 	}
 	n, _ := p.find(t)
 	if p.discards() {

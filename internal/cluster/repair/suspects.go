@@ -79,7 +79,7 @@ func growOutward(ctx context.Context, p *Plan, at int64) error {
 		times = slices.Compact(slices.Sorted(slices.Values(append(found, times...))))
 		summarizes := p.summary != nil
 		p.Close()
-		*p = Plan{Spec: p.Spec, Job: p.Job, env: p.env, abridged: p.abridged, staging: staging{Begin: p.Begin}}
+		*p = Plan{Spec: p.Spec, Job: p.Job, env: p.env, abridged: p.abridged, worth: p.worth, staging: staging{Begin: p.Begin}}
 		begin(p, summarizes)
 	}
 	p.outward = outward{tried: true}

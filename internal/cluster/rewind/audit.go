@@ -46,12 +46,7 @@ func (c *coordinator) beginPlan(ctx context.Context) error {
 		return nil
 	}
 	if c.plan.At() == 0 {
-		err := c.plan.Advance(ctx, at)
-		if err == nil {
-			err = c.plan.Solve(ctx)
-		}
-		if err != nil {
-			c.dropPlan()
+		if err := c.solveOrDrop(ctx, c.plan.Advance(ctx, at)); err != nil {
 			return err
 		}
 	}

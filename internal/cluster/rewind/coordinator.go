@@ -78,7 +78,7 @@ type coordinator struct {
 	overruns int
 	// quick is the time of a round of reading after which the fence may follow.
 	quick time.Duration
-	// needed is the patience that the pace of an earlier attempt calls for.
+	// needed is the patience that the pace of an earlier attempt, or of the plan, calls for.
 	needed time.Duration
 }
 
@@ -112,7 +112,7 @@ func (c *coordinator) run() {
 }
 
 // owns reports whether the job is still this coordinator's. The node's id would not tell: a machine that is reverted with
-// its memory can find that another life of its node took over, and left pieces of another plan under the present attempt.
+// its memory can find that another incarnation of its node took over, and left pieces of another plan under the present attempt.
 func (c *coordinator) owns(job *pb.Job) bool {
 	return !ended(job) && job.Coordinator == c.cfg.Node && job.Takeovers == c.takeovers
 }
@@ -126,7 +126,7 @@ func (c *coordinator) stillOwns(tx *meta.Tx, id uint64) (bool, time.Duration, er
 	if interrupt := c.interrupt.Load(); interrupt != nil && !c.owns(job) {
 		(*interrupt)()
 	}
-	return c.owns(job), longestQuiet(job), nil
+	return c.owns(job), longestQuiet(job, c.cfg.Clock.Now()), nil
 }
 
 func (c *coordinator) loadSpans(ctx context.Context) (err error) {
@@ -146,6 +146,9 @@ func (c *coordinator) attempt() {
 		return
 	}
 	defer func() { c.division = nil }()
+	if c.plan != nil {
+		c.needed = max(c.needed, min(repair.Worth(c.plan)/worthShare, maxStretch*basePatience))
+	}
 	attempt := c.job.Attempt
 	since := c.cfg.Clock.Now()
 	if !c.advance(attempt, pb.Job_ARMING, func(_ *meta.Tx, job *pb.Job) {
@@ -155,7 +158,7 @@ func (c *coordinator) attempt() {
 	}
 	c.steps.Lap("begin")
 	began := c.rt.Mono()
-	last := &lastRound{coordinator: c, early: sched.NewGroup(c.rt)}
+	last := &lastRound{coordinator: c, reading: sched.NewGroup(c.rt)}
 	r := c.fence(attempt, last.begin)
 	c.steps.Lap("fence")
 	if r.err == nil {
@@ -165,9 +168,9 @@ func (c *coordinator) attempt() {
 	if r.err != nil {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
 		held := c.rt.Mono() - began
-		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.Ranges, "cause", r.detail())
+		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.Ranges, "plans_bytes", c.plans.Used(), "cause", r.detail())
 		c.unfence(attempt)
-		last.early.Wait() // ending it would cost the plan
+		last.reading.Wait() // ending it would cost the plan
 		c.withdraw(attempt, r.detail())
 		c.setback(r.trouble)
 		if c.timeouts > 1 && c.owns(c.job) { // arming does not foresee this trouble, so leave the spans some time
@@ -186,6 +189,7 @@ func (c *coordinator) attempt() {
 	})
 	if c.steps.Lap("commit"); committed {
 		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt)}
+		log := c.log.With("plans_bytes", c.plans.Used())
 		c.dropPlan()
 		if c.fix != nil {
 			c.unresolved = c.division.Spans
@@ -194,7 +198,7 @@ func (c *coordinator) attempt() {
 		}
 		c.finish()
 		c.steps.Lap("end")
-		c.log.With("at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began).Info("rewind committed", c.steps.LogArgs()...)
+		log.With("at", r.commit, "ranges", r.Ranges, "fenced", r.Stamped, "attempt", attempt, "took", c.rt.Mono()-began).Info("rewind committed", c.steps.LogArgs()...)
 	} else if c.job.Attempt != attempt || ended(c.job) && c.job.At == 0 {
 		c.unfence(attempt)
 	}
@@ -269,7 +273,7 @@ func (c *coordinator) finish() {
 	}
 	c.steps.Lap("resolve")
 	// Any node may then tell of a job that is done, with or without the timekeepers.
-	if err := c.cfg.Order.AwaitCover(c.ctx, c.job.At); err != nil {
+	if err := c.cfg.Order.AwaitQuorumAck(c.ctx, c.job.At); err != nil {
 		c.setback(trouble{err: err})
 		return
 	}

@@ -53,8 +53,8 @@ func unquotePreview(saved *pb.SavedPreview, erasures []*pb.ErasedKeys_Entry) boo
 	return fix.Unquote(saved.Plan.GetFix(), saved.Plan.GetSpans(), erasures) || inQuestion || n != nil
 }
 
-// unquoted returns what the erasures make of a record, or nil if it stays as it is.
-func unquoted(key, value []byte, erasures []*pb.ErasedKeys_Entry) []byte {
+// Unquoted returns what the erasures make of a record, or nil if it stays as it is.
+func Unquoted(key, value []byte, erasures []*pb.ErasedKeys_Entry) []byte {
 	if job := new(pb.Job); bytes.HasPrefix(key, []byte(jobPrefix)) && job.UnmarshalVT(value) == nil && unquoteJob(job, erasures) {
 		return encode(job)
 	}
@@ -68,7 +68,7 @@ func unquoted(key, value []byte, erasures []*pb.ErasedKeys_Entry) []byte {
 func MayQuote(key, value []byte, all keys.Erasures) bool {
 	if !bytes.HasPrefix(key, []byte(lastPiecesPrefix)) {
 		due := all.GetEntries()[:all.GetDue()]
-		return unquoted(key, value, due) != nil || fix.DraftMayQuote(key, value, due)
+		return Unquoted(key, value, due) != nil || fix.DraftMayQuote(key, value, due)
 	}
 	last := new(pb.Resolve)
 	return last.UnmarshalVT(value) == nil && slices.ContainsFunc(last.Pieces, func(piece *pb.Stage) bool {
@@ -81,12 +81,12 @@ func (j *Jobs) Unquote(ctx context.Context, erasures []*pb.ErasedKeys_Entry) err
 	for _, prefix := range []string{jobPrefix, previewPrefix} {
 		entries, err := j.cfg.Meta.List(ctx, prefix)
 		for _, e := range entries {
-			if err != nil || unquoted([]byte(e.Key), e.Value, erasures) == nil {
+			if err != nil || Unquoted([]byte(e.Key), e.Value, erasures) == nil {
 				continue
 			}
 			err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
 				stored, err := tx.Get(e.Key)
-				if value := unquoted([]byte(e.Key), stored.Value, erasures); value != nil {
+				if value := Unquoted([]byte(e.Key), stored.Value, erasures); value != nil {
 					tx.Put(e.Key, value)
 				}
 				return err

@@ -36,6 +36,8 @@ type cluster struct {
 	lossOdds int
 	// before, if set, sees each request to a range as it arrives.
 	before func(*pb.Request)
+	// withheld, if set, says which requests a range is too busy for.
+	withheld func(*fakeRange, *pb.Request) bool
 	// chains, if set, gives the writes that a range shows to a planner.
 	chains   func(*fakeRange) []chain.Write
 	fencedBy map[[2]uint64]*node // by lock id
@@ -137,6 +139,8 @@ func (c *cluster) serve(from *node, req *pb.Request) (*pb.Response, error) {
 		return nil, pb.Errorf(pb.Code_WRONG_RANGE, "split")
 	case r.refusal != nil:
 		return nil, r.refusal
+	case c.withheld != nil && c.withheld(r, req):
+		return nil, pb.Errorf(pb.Code_OVERLOADED, "not yet")
 	case req.GetPage() != nil: // it has a key, and a write that any filter chooses
 		page := &pb.PageResult{Occupied: [][]byte{spans[0].Start}}
 		if req.GetPage().GetChosen() != nil {
@@ -203,7 +207,7 @@ func (c *cluster) resolveOverdue() {
 	}
 }
 
-// node is one life of a node, and its router.
+// node is one incarnation of a node, and its router.
 type node struct {
 	*world.Process
 	c     *cluster
@@ -385,4 +389,4 @@ func (c *cluster) pins() []*pb.Pin {
 type noKeepers struct{}
 
 func (noKeepers) Round(context.Context) (int64, *pb.Epoch, error) { return 0, nil, nil }
-func (noKeepers) AwaitCover(context.Context, int64) error         { return nil }
+func (noKeepers) AwaitQuorumAck(context.Context, int64) error     { return nil }

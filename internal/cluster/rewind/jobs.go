@@ -105,13 +105,14 @@ func New(cfg Config) *Jobs {
 	j := &Jobs{cfg: cfg, maxRunning: maxRunning, maxUploads: maxUploads, rt: cfg.Runtime, runner: runner.New(cfg.Runtime, cfg.Meta, beats)}
 	j.ctx = j.runner.Context()
 	j.previews = &previews{Jobs: j}
+	spawn := func(task func(context.Context)) { j.runner.Spawn(func() { task(j.ctx) }) }
 	j.plans = &repair.Env{
 		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Nodes: cfg.Nodes, Policy: cfg.Policy, Erasures: cfg.Erasures, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
-		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Limits: repair.NodeLimits,
+		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Spawn: spawn, Limits: repair.NodeLimits,
 	}
 	j.fixes = &fix.Env{
 		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Backups: cfg.Backups, Erased: j.plans.Erased, Policy: cfg.Policy, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,
-		Spawn: func(task func(context.Context)) { j.runner.Spawn(func() { task(j.ctx) }) },
+		Spawn: spawn,
 	}
 	if cfg.ThinSlices {
 		j.plans.Limits = repair.NodeLimits.Thinned()
@@ -187,7 +188,7 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 	var problems []*pb.Problem
 	for _, a := range active {
 		job, err := j.read(ctx, a.ID)
-		if err == nil && j.runner.Orphaned(a, now, longestQuiet(job)) {
+		if err == nil && j.runner.Orphaned(a, now, longestQuiet(job, now)) {
 			job, err = j.takeOver(ctx, a.ID)
 		}
 		if err != nil {
@@ -200,9 +201,15 @@ func (j *Jobs) Adopt(ctx context.Context) ([]*pb.Problem, error) {
 	return problems, cmp.Or(j.dropAbandoned(ctx), j.dropExpiredLists(ctx))
 }
 
-// longestQuiet returns for how long a job's coordinator may go without a beat.
-func longestQuiet(job *pb.Job) time.Duration {
-	return runner.OrphanAfter + quietPerRange*time.Duration(job.Ranges*min(1+job.Takeovers, maxStretch))
+// longestQuiet returns for how long a job's coordinator may go without a beat, at a timestamp.
+// A plan lives in its memory. So unless traffic is waiting, a hiccup is given a tenth of the job's age before it costs that.
+func longestQuiet(job *pb.Job, now int64) time.Duration {
+	const ageShare, most = 10, 15 * time.Second
+	quiet := runner.OrphanAfter + quietPerRange*time.Duration(job.Ranges*min(1+job.Takeovers, maxStretch))
+	if job.Phase != pb.Job_ARMING || !job.Rule.Selective() {
+		return quiet
+	}
+	return max(quiet, min(time.Duration(now-job.Requested)*time.Microsecond/ageShare, most))
 }
 
 func (j *Jobs) takeOver(ctx context.Context, id uint64) (*pb.Job, error) {

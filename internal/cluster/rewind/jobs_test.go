@@ -201,7 +201,7 @@ func TestPausedCoordinatorCannotCommitLate(t *testing.T) {
 	})
 }
 
-// The ranges may have pieces of the other life's plan under its attempt, and would read them as part of this one's.
+// The ranges may have pieces of the other incarnation's plan under its attempt, and would read them as part of this one's.
 func TestRevertedCoordinatorLeavesAnotherLifesAttempt(t *testing.T) {
 	simulate(t, 1, 10, func(c *cluster) {
 		saved := c.nodes[0]
@@ -212,7 +212,7 @@ func TestRevertedCoordinatorLeavesAnotherLifesAttempt(t *testing.T) {
 		c.restart(0)
 		c.main.Sleep(5 * time.Second)
 		taken := c.get(2, id, false)
-		c.check(taken.Phase == pb.Job_ARMING && taken.Coordinator == 1 && taken.Attempt == 2, "the other life did not take over: %v", taken)
+		c.check(taken.Phase == pb.Job_ARMING && taken.Coordinator == 1 && taken.Attempt == 2, "the other incarnation did not take over: %v", taken)
 
 		c.nodes[0].Kill()
 		c.nodes[0], c.ranges[5].refusal = saved, nil

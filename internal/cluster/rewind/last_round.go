@@ -3,6 +3,7 @@ package rewind
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -18,16 +19,23 @@ import (
 //
 //	hold ─┬─ confirm ────────┬─ stage ── decide
 //	      └─ read ── solve ──┘
+//
+// To cut a reading short would cost the plan. So one that is late costs only the attempt, and goes on once the fences are lifted.
 
-var errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
+var (
+	errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
+	errReadLate       = pb.Errorf(pb.Code_UNAVAILABLE, "the ranges were not all read in time inside the fence")
+)
 
-// lastRound is that of one attempt. Until early has been awaited, the plan is that task's.
+// lastRound is that of one attempt. Until reading has been awaited, the plan and the verdict are that task's.
 type lastRound struct {
 	*coordinator
-	early *sched.Group
-	// verdict is that of the latest reading, and late says that it ran out of time.
+	reading *sched.Group
+	// ended is notified by the latest task, if there has been one. due is the monotonic time at which it is late.
+	ended sched.Signal
+	due   time.Duration
+	// verdict is that of the latest reading.
 	verdict error
-	late    bool
 }
 
 // begin starts to read some fenced ranges. An undo does not, since it must first know its timestamp: see repair.Plan.Confirm.
@@ -36,11 +44,29 @@ func (l *lastRound) begin(fenced []repair.Reading) {
 		return
 	}
 	l.steps.Lap("fence")
-	ctx, cancel := l.rt.WithTimeout(l.ctx, l.patience())
-	l.early.Go(func() {
+	l.start(func(ctx context.Context) { l.read(ctx, fenced) })
+}
+
+// start runs a reading. It may be late by as much as it would take to plan again.
+func (l *lastRound) start(read func(context.Context)) {
+	l.ended, l.due = l.rt.NewSignal(), l.rt.Mono()+l.patience()
+	ctx, cancel := l.rt.WithTimeout(l.ctx, l.patience()+repair.Worth(l.plan))
+	l.reading.Go(func() {
+		defer l.ended.Notify()
 		defer cancel()
-		l.read(ctx, fenced)
+		read(ctx)
 	})
+}
+
+// await reports whether the latest reading has ended in time.
+func (l *lastRound) await() bool {
+	if l.ended != nil && !l.ended.Wait(l.ctx, max(l.due-l.rt.Mono(), 0)) {
+		l.timeouts++
+		return false
+	}
+	l.reading.Wait()
+	l.ended = nil
+	return true
 }
 
 // read adds to the plan whichever of some ranges it lacks.
@@ -54,12 +80,13 @@ func (l *lastRound) read(ctx context.Context, fenced []repair.Reading) {
 	} else {
 		l.verdict = l.solve(ctx, err)
 	}
-	l.late = l.verdict != nil && ctx.Err() != nil
 }
 
 // decide follows the last sweep of the fence, and returns nil if the attempt may commit at its timestamp.
 func (l *lastRound) decide(r *fencing) error {
-	switch l.early.Wait(); {
+	switch {
+	case !l.await():
+		return errReadLate
 	case l.fix != nil:
 		return l.decideFix(r.written, r.commit)
 	case !l.job.Rule.Selective():
@@ -68,11 +95,16 @@ func (l *lastRound) decide(r *fencing) error {
 	ctx, cancel := l.rt.WithTimeout(l.ctx, l.patience())
 	defer cancel()
 	if l.plan != nil { // or the early reading has failed
-		if err := l.plan.Confirm(ctx, r.written, r.commit); err != nil {
-			l.verdict = l.solve(ctx, err)
-		} else {
-			l.read(ctx, r.written)
-		}
+		l.start(func(ctx context.Context) {
+			if err := l.plan.Confirm(ctx, r.written, r.commit); err != nil {
+				l.verdict = l.solve(ctx, err)
+			} else {
+				l.read(ctx, r.written)
+			}
+		})
+	}
+	if !l.await() {
+		return errReadLate
 	}
 	err := l.verdict
 	switch {
@@ -84,7 +116,7 @@ func (l *lastRound) decide(r *fencing) error {
 	case (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
 	}
-	if err != nil && (l.late || ctx.Err() != nil) {
+	if err != nil && l.rt.Remaining(ctx) <= lastMoment {
 		l.timeouts++
 	}
 	return err

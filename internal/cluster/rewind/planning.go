@@ -78,10 +78,11 @@ func (c *coordinator) prepare() bool {
 		return false
 	case !armed:
 		c.lateArms++
-		return false
 	}
-	if err != nil {
+	if err != nil { // the ranges may have pieces of a plan that is lost, so the attempt must end
 		c.giveUp(attempt, trouble{err: err})
+		return false
+	} else if !armed {
 		return false
 	} else if hearing.Wait(); unheard != nil {
 		c.setback(trouble{err: unheard})
@@ -148,11 +149,13 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		solved = c.plan.At() != 0 && c.plan.Refusal(c.job.MaxDiscards) == nil // by a preview
 	}
 	listed := c.job.Rule.GetFilter().GetList() != nil // such a plan cannot be staged while it is advanced
-	err := c.untilQuick(ctx, func() (err error) {
+	var told uint64                                   // in the latest round
+	round := func() (err error) {
 		var unstaged error
 		staging := sched.NewGroup(c.rt)
-		if followed = solved && !listed; followed {
+		if followed, told = solved && !listed, 0; followed {
 			c.beginStaging(attempt)
+			told = c.plan.Untold()
 			stage := c.plan.PrepareStage(c.staged)
 			staging.Go(func() { unstaged = stage(ctx) })
 		}
@@ -163,13 +166,21 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		staging.Wait()
 		c.steps.Lap("stage")
 		return cmp.Or(err, unstaged)
-	})
-	if err != nil || followed && c.plan.Untold() <= c.plans.MaxUntold/4 {
-		return err
 	}
-	defer c.steps.Lap("stage")
-	c.beginStaging(attempt)
-	return c.plan.Stage(ctx, c.staged)
+	// All that is written during a long staging would be left to the fence. So more rounds follow one, though not for ever.
+	const mostTimes = 4
+	for n := 1; ; n++ {
+		err := c.untilQuick(ctx, round)
+		if err == nil && (!followed || c.plan.Untold() > c.plans.MaxUntold/4) {
+			c.beginStaging(attempt)
+			told = max(told, c.plan.Untold())
+			err = c.plan.Stage(ctx, c.staged)
+			c.steps.Lap("stage")
+		}
+		if err != nil || told <= c.plans.MaxUntold || n == mostTimes {
+			return err
+		}
+	}
 }
 
 // follow brings the plan up to the present, and returns any refusal.
@@ -219,13 +230,20 @@ func (c *coordinator) untilQuick(ctx context.Context, round func() error) error 
 	}
 }
 
-// solve follows a reading, and returns its error, or a refusal.
-func (c *coordinator) solve(ctx context.Context, err error) error {
+// solveOrDrop follows a reading that returned err. If either fails, it drops the plan.
+func (c *coordinator) solveOrDrop(ctx context.Context, err error) error {
 	if err == nil {
 		err = c.plan.Solve(ctx)
 	}
 	if err != nil {
 		c.dropPlan()
+	}
+	return err
+}
+
+// solve follows a reading, and returns its error, or a refusal.
+func (c *coordinator) solve(ctx context.Context, err error) error {
+	if err := c.solveOrDrop(ctx, err); err != nil {
 		return err
 	}
 	if c.plan.AwaitsMending() && c.waitsForMending() {

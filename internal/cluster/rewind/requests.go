@@ -32,7 +32,7 @@ const (
 	longestMatch = 750 * time.Millisecond
 )
 
-// Handle serves StartRewind, GetRewind, CancelRewind, ListRewinds, PreviewRewind, CountSlice and GetLeftKeys. The request has passed kinds.Check.
+// Handle serves StartRewind, GetRewind, CancelRewind, ListRewinds, PreviewRewind, CountSlice, UseCache and GetLeftKeys. The request has passed kinds.Check.
 func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	var job *pb.Job
 	var err error
@@ -63,6 +63,9 @@ func (j *Jobs) Handle(ctx context.Context, req *pb.Request) (*pb.Response, error
 	case *pb.Request_CountSlice:
 		count, err := j.plans.CountSlice(ctx, op.CountSlice)
 		return &pb.Response{Result: &pb.Response_SliceCount{SliceCount: count}}, err
+	case *pb.Request_UseCache:
+		result, err := j.plans.UseCache(op.UseCache)
+		return &pb.Response{Result: &pb.Response_CacheResult{CacheResult: result}}, err
 	case *pb.Request_GetLeftKeys:
 		return j.leftKeys(ctx, op.GetLeftKeys)
 	case *pb.Request_ListRewinds:
@@ -161,6 +164,9 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
+		if err := checkNewest(tx, req.IfNewest); err != nil {
+			return err
+		}
 		job, err = j.record(ctx, tx, plan, func() (uint64, error) {
 			if matching.Wait(); refusal != nil {
 				return 0, refusal
@@ -179,6 +185,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		return nil, err
 	}
 	if !isNew {
+		matching.Wait() // it reads the plan
 		if req.FoundTo || plan.Fix != nil && !plan.Rule.Selective() {
 			plan.To = job.To
 		}
@@ -187,6 +194,20 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	steps.Lap("record")
 	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, numbers: lowered.Of(job, plan.Spans, settings)})
 	return job, nil
+}
+
+// checkNewest refuses a conditional start if a job has been recorded above the newest that its sender saw.
+// Ids need not be recorded in order. Yet of two such starts that did not see each other's jobs, only one commits:
+// when the first does, nothing is above what it saw, so the other saw no more than that, and the first job's id is higher.
+func checkNewest(tx *meta.Tx, newest *uint64) error {
+	if newest == nil {
+		return nil
+	}
+	none, err := tx.NoneAbove(jobPrefix, keyOf(jobPrefix, *newest))
+	if err == nil && !none {
+		return pb.Errorf(pb.Code_CONFLICT, "another rewind or fix has started meanwhile; nothing was started")
+	}
+	return err
 }
 
 // match looks briefly for something that a plan would rewind. It returns NOT_FOUND if there is surely nothing, and no other error.
@@ -340,7 +361,7 @@ func (j *Jobs) cancelJob(ctx context.Context, user string, id uint64) (*pb.Job, 
 	}
 	if job.Phase != pb.Job_DONE {
 		// The refusal tells of the decision, so it waits for the timekeepers. A job that is done has waited already.
-		if err := j.cfg.Order.AwaitCover(ctx, job.At); err != nil {
+		if err := j.cfg.Order.AwaitQuorumAck(ctx, job.At); err != nil {
 			return nil, err
 		}
 		return nil, pb.Errorf(pb.Code_CONFLICT, "%s is being committed, so it cannot be cancelled; wait for it, and then undo it", subjectOf(job))

@@ -22,6 +22,9 @@ const (
 	// A round that ends with route.ManyRanges unanswered was too short for the nodes, however sound each range. The next
 	// attempt then has four times the time that it would have needed, but at most mostPerRange for each range.
 	mostPerRange = 5 * time.Millisecond
+	// A plan that took long to make has much to read and to stage again after each attempt, and traffic has waited for that one too.
+	// So its patience starts at this share of that time.
+	worthShare = 50
 	// decisionTime is how much longer than its round a fence lasts before its range may abort the attempt.
 	decisionTime = 500 * time.Millisecond
 	// lookupTimeout bounds finding the ranges.

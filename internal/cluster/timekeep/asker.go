@@ -33,9 +33,9 @@ type asker struct {
 	*host
 	// Rounds are numbered from 1 as they leave. heard <= sent, and wanted <= sent+1.
 	sent, heard, wanted uint64
-	// covered may be read without the mutex.
-	covered     atomic.Int64
-	wantedCover int64
+	// quorumAcked may be read without the mutex.
+	quorumAcked atomic.Int64
+	wantedAck   int64
 	last        result
 	waiters     []waiter
 	// lastOffer is that of the round heard. gaps counts those that have ended after a gap, or in a small epoch.
@@ -76,11 +76,11 @@ type result struct {
 	epoch   *pb.Epoch
 }
 
-// waiter waits for cover of a timestamp or, if that is 0, for a round, which is a new one unless it names one.
+// waiter waits for a quorum ack of a timestamp or, if that is 0, for a round, which is a new one unless it names one.
 type waiter struct {
-	cover int64
-	round uint64
-	done  func(last result, ok bool)
+	awaitAck int64
+	round    uint64
+	done     func(last result, ok bool)
 }
 
 func (a *asker) want() uint64 {
@@ -88,20 +88,20 @@ func (a *asker) want() uint64 {
 	return a.wanted
 }
 
-func (a *asker) wantCover(at int64) {
+func (a *asker) wantAck(at int64) {
 	a.Clock.Forward(at)
-	a.wantedCover = max(a.wantedCover, at)
+	a.wantedAck = max(a.wantedAck, at)
 }
 
-func (a *asker) raiseCovered(at int64) {
-	for old := a.covered.Load(); at > old && !a.covered.CompareAndSwap(old, at); old = a.covered.Load() {
+func (a *asker) raiseQuorumAcked(at int64) {
+	for old := a.quorumAcked.Load(); at > old && !a.quorumAcked.CompareAndSwap(old, at); old = a.quorumAcked.Load() {
 	}
 }
 
 func (a *asker) add(w waiter) {
 	before := a.due()
-	if w.cover != 0 {
-		a.wantCover(w.cover)
+	if w.awaitAck != 0 {
+		a.wantAck(w.awaitAck)
 	} else if w.round == 0 {
 		w.round = a.want()
 	}
@@ -113,7 +113,7 @@ func (a *asker) add(w waiter) {
 
 // end lets a waiter go if it has what it waits for, or will not get it soon.
 func (a *asker) end(w waiter) bool {
-	last, ok := a.last, w.round <= a.heard && w.cover <= a.covered.Load()
+	last, ok := a.last, w.round <= a.heard && w.awaitAck <= a.quorumAcked.Load()
 	if ok || a.stalled {
 		a.released = append(a.released, func() { w.done(last, ok) })
 	}
@@ -135,14 +135,14 @@ func (h *host) newID() uint64 { return h.Runtime.Uint64() ^ uint64(h.Clock.Now()
 // due returns when the next round is to leave.
 func (a *asker) due() time.Duration {
 	switch {
-	case a.closed || !a.stalled && len(a.waiters) == 0 && a.wanted <= a.heard && a.wantedCover <= a.covered.Load():
+	case a.closed || !a.stalled && len(a.waiters) == 0 && a.wanted <= a.heard && a.wantedAck <= a.quorumAcked.Load():
 		return sched.Forever
 	case len(a.flights) == 0:
 		return 0
 	}
 	last := a.flights[len(a.flights)-1]
 	waited := last.sent - a.since
-	if a.wanted > last.number || a.wantedCover > last.offer {
+	if a.wanted > last.number || a.wantedAck > last.offer {
 		due := last.sent + min(max(leastGap, waited/overlap), longestRetry)
 		if pause := a.relayPause(); pause > sched.BeatEvery && a.size() > directUpTo {
 			// Of the asks that come within one of its pauses a relay answers only the last, so this waits for that pause's last beat.
@@ -228,7 +228,7 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 	if a.takeClock(m); a.InDoubt != nil && a.InDoubt() {
 		return
 	}
-	a.raiseCovered(m.Covered)
+	a.raiseQuorumAcked(m.QuorumAcked)
 	// Only the loop knows of the writes that wait to be stamped.
 	a.wake = a.wake || a.heard < a.wanted
 	a.heard, a.last, a.stalled = f.number, result{m.Highest, cmp.Or(m.Epoch, f.epoch)}, false

@@ -10,13 +10,13 @@ import (
 // longestLead bounds how far Now moves the clock ahead of physical time, and with it the stamps of the next writes.
 const longestLead = 10 * time.Millisecond
 
-// Order is what a task needs in order to commit like a write: a Round before it stamps, and AwaitCover before it says so.
+// Order is what a task needs in order to commit like a write: a Round before it stamps, and AwaitQuorumAck before it says so.
 type Order interface {
-	// Round waits for a round that leaves after the call. heard is at or above every write that the keepers had covered by then,
+	// Round waits for a round that leaves after the call. heard is at or above every write that a quorum of keepers had acked by then,
 	// and at or above the node's clock as it was. The clock has now passed it.
 	Round(ctx context.Context) (heard int64, epoch *pb.Epoch, err error)
-	// AwaitCover returns once every write that has yet to begin will be stamped above a timestamp.
-	AwaitCover(ctx context.Context, at int64) error
+	// AwaitQuorumAck returns once every write that has yet to begin will be stamped above a timestamp.
+	AwaitQuorumAck(ctx context.Context, at int64) error
 }
 
 // Round implements [Order].
@@ -31,18 +31,18 @@ func (r *Rounds) AwaitRound(ctx context.Context, round uint64) error {
 	return err
 }
 
-// AwaitCover implements [Order].
-func (r *Rounds) AwaitCover(ctx context.Context, at int64) error {
-	if r.Covered(at) {
+// AwaitQuorumAck implements [Order].
+func (r *Rounds) AwaitQuorumAck(ctx context.Context, at int64) error {
+	if r.QuorumAcked(at) {
 		return nil
 	}
-	_, err := r.await(ctx, waiter{cover: at})
+	_, err := r.await(ctx, waiter{awaitAck: at})
 	return err
 }
 
-// Now returns a covered timestamp at or above every write that the keepers had covered before the call.
+// Now returns a quorum-acked timestamp at or above every write that a quorum of keepers had acked before the call.
 //
-// What a round hears is covered already only if no keeper has had a higher offer than its own, and on a busy cluster some
+// What a round hears is quorum-acked already only if no keeper has had a higher offer than its own, and on a busy cluster some
 // node that offers a moment later always gets there first. So the node first moves its clock on by the time that a round
 // takes. A second round is then rare, unless other nodes are doing the same. Any node may move its clock forwards, and
 // this does not add up over many calls, since physical time stays as it is.
@@ -54,7 +54,7 @@ func (r *Rounds) Now(ctx context.Context) (at int64, epoch *pb.Epoch, err error)
 		r.Clock.Forward(r.Clock.Read() + lead.Microseconds())
 	}
 	if at, epoch, err = r.Round(ctx); err == nil {
-		err = r.AwaitCover(ctx, at)
+		err = r.AwaitQuorumAck(ctx, at)
 	}
 	return at, epoch, err
 }

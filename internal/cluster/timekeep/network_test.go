@@ -37,11 +37,11 @@ type letter struct {
 
 type node struct {
 	*Rounds
-	epoch     *pb.Epoch
-	life      uint64
-	ceiling   int64
-	rejoined  bool
-	neighbour uint32
+	epoch       *pb.Epoch
+	incarnation uint64
+	clockBound  int64
+	rejoined    bool
+	neighbour   uint32
 	// due is when the loop would next call Flush.
 	due time.Duration
 }
@@ -50,9 +50,9 @@ func (n *network) Mono() time.Duration { return n.now }
 func (n *network) Wall() time.Time     { return began.Add(n.now) }
 func (n *network) Uint64() uint64      { n.draws++; return n.draws }
 
-func (n *node) Current() *pb.Epoch { return n.epoch }
-func (n *node) Life() uint64       { return n.life }
-func (n *node) EchoSuffices() bool { return false }
+func (n *node) Current() *pb.Epoch  { return n.epoch }
+func (n *node) Incarnation() uint64 { return n.incarnation }
+func (n *node) EchoSuffices() bool  { return false }
 
 func (n *node) Learn(e *pb.Epoch) {
 	if version(e) > version(n.epoch) {
@@ -64,7 +64,7 @@ func (n *node) Learn(e *pb.Epoch) {
 func epochOf(number uint64, keepers ...uint32) *pb.Epoch {
 	e := &pb.Epoch{Number: number, Floor: 1}
 	for _, id := range keepers {
-		e.Keepers = append(e.Keepers, &pb.Epoch_Keeper{Node: id, Life: 1})
+		e.Keepers = append(e.Keepers, &pb.Epoch_Keeper{Node: id, Incarnation: 1})
 	}
 	return e
 }
@@ -78,12 +78,12 @@ func newNetwork(t testing.TB, size uint32, epoch *pb.Epoch) *network {
 	return n
 }
 
-func (n *network) start(id uint32, life uint64, epoch *pb.Epoch) *node {
-	self, clock := &node{epoch: epoch, life: life, ceiling: began.Add(24 * time.Hour).UnixMicro()}, hlc.New(n)
+func (n *network) start(id uint32, incarnation uint64, epoch *pb.Epoch) *node {
+	self, clock := &node{epoch: epoch, incarnation: incarnation, clockBound: began.Add(24 * time.Hour).UnixMicro()}, hlc.New(n)
 	clock.Set(n.Wall().UnixMicro())
 	self.Rounds = New(Config{
 		Runtime: n, Clock: clock, Self: id, Epochs: self, Nodes: func() []*pb.Node { return n.members },
-		Ceiling: func() int64 { return self.ceiling }, Rejoined: func() bool { return self.rejoined }, Neighbour: func() uint32 { return self.neighbour },
+		ClockBound: func() int64 { return self.clockBound }, Rejoined: func() bool { return self.rejoined }, Neighbour: func() uint32 { return self.neighbour },
 		Send: func(to uint32, m *pb.RoundMessage) { n.queue = append(n.queue, letter{id, to, n.now + n.latency, m}) }, Wake: func() { self.due = 0 },
 	})
 	n.nodes[id] = self
@@ -166,10 +166,10 @@ func (n *network) round(id uint32) *outcome {
 	return n.mustEnd(n.begin(id, waiter{}))
 }
 
-// cover has a node cover a timestamp that is far ahead of every clock.
-func (n *network) cover(id uint32) int64 {
+// awaitAck has a node get a quorum ack of a timestamp that is far ahead of every clock.
+func (n *network) awaitAck(id uint32) int64 {
 	n.t.Helper()
 	at := n.nodes[id].Clock.Now() + time.Hour.Microseconds()
-	n.mustEnd(n.begin(id, waiter{cover: at}))
+	n.mustEnd(n.begin(id, waiter{awaitAck: at}))
 	return at
 }

@@ -44,8 +44,8 @@ type relay struct {
 	// timed says that Flush has been asked to come back for the waiting asks.
 	timed bool
 
-	// lives has the life that each keeper last named, where that is not the one in the epoch.
-	lives map[uint32]uint64
+	// incarnations has the incarnation that each keeper last named, where that is not the one in the epoch.
+	incarnations map[uint32]uint64
 	// replies has each keeper's last answer, for error messages.
 	replies []reply
 }
@@ -106,7 +106,7 @@ func (r *relay) step(now time.Duration) {
 		// Answers from two epochs must not add up to a quorum.
 		r.repeat()
 		r.epoch, r.flights, r.replies = epoch, nil, make([]reply, len(epoch.GetKeepers()))
-		clear(r.lives)
+		clear(r.incarnations)
 	}
 	if now >= r.due() {
 		r.start(now)
@@ -161,7 +161,7 @@ func (r *relay) start(now time.Duration) {
 		m := &pb.RoundMessage{Version: version(r.epoch)}
 		if r.epoch.Open() { // otherwise the keepers are only asked whether it has opened since
 			m.Kind, m.Id, m.Clock, m.Physical = pb.RoundMessage_OFFER, t.id, t.offer, r.Clock.Physical()
-			m.Life, m.Dated = cmp.Or(r.lives[k.Node], k.Life), r.epoch.Dated
+			m.Incarnation, m.Dated = cmp.Or(r.incarnations[k.Node], k.Incarnation), r.epoch.Dated
 		}
 		r.post(k.Node, m)
 	}
@@ -174,8 +174,8 @@ func (r *relay) takeAnswer(now time.Duration, from uint32, m *pb.RoundMessage) {
 	}
 	k, i := r.epoch.Keepers[place], slices.IndexFunc(r.flights, func(t *tally) bool { return t.id == m.Id })
 	r.replies[place] = reply{now, m.Refusal}
-	if m.Refusal == pb.RoundMessage_OTHER_LIFE && m.Life != cmp.Or(r.lives[from], k.Life) {
-		r.lives[from] = m.Life
+	if m.Refusal == pb.RoundMessage_OTHER_INCARNATION && m.Incarnation != cmp.Or(r.incarnations[from], k.Incarnation) {
+		r.incarnations[from] = m.Incarnation
 		r.repeat()
 	}
 	if i < 0 || m.Refusal != pb.RoundMessage_NONE || r.flights[i].answered&(1<<place) != 0 {
@@ -187,7 +187,7 @@ func (r *relay) takeAnswer(now time.Duration, from uint32, m *pb.RoundMessage) {
 	// In a small cluster, a node that has rejoined its ranges has heard the clocks of both others, or has proved that
 	// its disk is the latest. Whatever it had forgotten, it then knows again.
 	caughtUp := r.epoch.Small && m.Rejoined
-	t.restarted = t.restarted || m.Life != k.Life && !caughtUp
+	t.restarted = t.restarted || m.Incarnation != k.Incarnation && !caughtUp
 	// Of two nodes, the elder is in every quorum of every range, and its seal alone ends the epoch.
 	if t.count >= r.epoch.Quorum(t.restarted) || r.epoch.Small && len(r.epoch.Keepers) == 2 && place == 0 && !t.restarted {
 		r.finish(i)
@@ -201,7 +201,7 @@ func (r *relay) finish(i int) {
 		for _, a := range earlier.asks {
 			m := &pb.RoundMessage{
 				Kind: pb.RoundMessage_RESULT, Id: a.Id, Version: version(r.epoch), Clock: r.Clock.Now(), Physical: r.Clock.Physical(),
-				Covered: t.offer, Highest: max(t.highest, t.offer),
+				QuorumAcked: t.offer, Highest: max(t.highest, t.offer),
 			}
 			if a.Version != m.Version {
 				m.Epoch = r.epoch
@@ -228,7 +228,7 @@ func (r *relay) explain(now time.Duration) string {
 			silent = append(silent, k.Node)
 		}
 	}
-	why := fmt.Sprintf("that takes %d of the %d timekeepers", r.epoch.Quorum(len(r.lives) > 0 && !r.epoch.Small), len(r.epoch.Keepers))
+	why := fmt.Sprintf("that takes %d of the %d timekeepers", r.epoch.Quorum(len(r.incarnations) > 0 && !r.epoch.Small), len(r.epoch.Keepers))
 	if len(silent) > 0 {
 		why += ", and it has no answer from " + text.Nodes(silent)
 	}

@@ -3,10 +3,10 @@
 //
 // A few nodes, usually six, are the timekeepers of an epoch. In a round, a node offers them its clock. Each moves
 // its own clock up to the offer, and answers with that clock. Once a quorum has answered, usually four, the node
-// has heard them and moves its clock to the highest answer, and its offer is covered. There are two rules:
+// has heard them and moves its clock to the highest answer, and its offer is quorum-acked. There are two rules:
 //
 //  1. A write is stamped only after its node has heard a round that left after the write arrived.
-//  2. A write is acknowledged only once its timestamp is covered.
+//  2. A write is acknowledged to its client only once its timestamp is quorum-acked.
 //
 // Any two quorums share a keeper, so the round before the later write hears of the earlier one:
 //
@@ -39,8 +39,8 @@ type Epochs interface {
 	Current() *pb.Epoch
 	// Learn takes an epoch that another node knows, which may be an older one.
 	Learn(*pb.Epoch)
-	// Life changes whenever the node may have forgotten something: at a restart, and when it notices a revert.
-	Life() uint64
+	// Incarnation changes whenever the node may have forgotten something: at a restart, and when it notices a revert.
+	Incarnation() uint64
 	// EchoSuffices reports whether the cluster is so small that a range's own quorum can stand for the keepers.
 	EchoSuffices() bool
 }
@@ -53,8 +53,8 @@ type Config struct {
 	Epochs  Epochs
 	// Nodes returns every node that has ever joined, in the order of their ids. It returns the same slice until they change.
 	Nodes func() []*pb.Node
-	// Ceiling returns a time that the node's clock will pass after any restart, or 0 while it must take no offer.
-	Ceiling func() int64
+	// ClockBound returns a time that the node's clock will pass after any restart, or 0 while it must take no offer.
+	ClockBound func() int64
 	// Rejoined reports whether the node's replicas have rejoined their ranges since the process started.
 	Rejoined func() bool
 	// InDoubt, if set, reports whether the time that a round has brought may show that the machine was reverted. That round does not count.
@@ -106,7 +106,7 @@ func (h *host) takeClock(m *pb.RoundMessage) {
 func New(cfg Config) *Rounds {
 	r := &Rounds{host: host{Config: cfg}}
 	r.keeper.host, r.relay.host, r.asker.host = &r.host, &r.host, &r.host
-	r.keeper.firstLife, r.relay.lives = cfg.Epochs.Life(), map[uint32]uint64{}
+	r.keeper.firstIncarnation, r.relay.incarnations = cfg.Epochs.Incarnation(), map[uint32]uint64{}
 	return r
 }
 
@@ -206,8 +206,8 @@ func (r *Rounds) CanWait(left time.Duration) bool {
 	return a.due() == 0 && len(a.waiters)+len(r.relay.waiting) == 0 && !a.stalled && a.usual != 0 && a.usual+a.spread < left
 }
 
-// Life returns the id by which epochs know this run of the node.
-func (r *Rounds) Life() uint64 { return r.Epochs.Life() }
+// Incarnation returns the id by which epochs know this run of the node.
+func (r *Rounds) Incarnation() uint64 { return r.Epochs.Incarnation() }
 
 // Small reports whether the cluster has so few nodes that some writes may go by their range's quorum alone. Keepers
 // need not have heard of those, so every write must then hear its range's quorum, with or without a round.
@@ -263,21 +263,21 @@ func (r *Rounds) unavailable() error {
 	return pb.Errorf(pb.Code_UNAVAILABLE, "node %d cannot put writes in order: %s", r.Self, r.relay.explain(r.Runtime.Mono()))
 }
 
-// WantCover has the next Flush begin to cover a timestamp, so that AfterCover will have less to wait for.
-func (r *Rounds) WantCover(at int64) {
+// WantQuorumAck has the next Flush begin to offer a timestamp, so that AfterQuorumAck will have less to wait for.
+func (r *Rounds) WantQuorumAck(at int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.asker.wantCover(at)
+	r.asker.wantAck(at)
 }
 
-// NoteCovered takes another node's word that every write which has yet to begin will be stamped above a timestamp.
-func (r *Rounds) NoteCovered(at int64) { r.asker.raiseCovered(at) }
+// NoteQuorumAcked takes another node's word that every write which has yet to begin will be stamped above a timestamp.
+func (r *Rounds) NoteQuorumAcked(at int64) { r.asker.raiseQuorumAcked(at) }
 
-// Covered reports whether every write that has yet to begin will be stamped above a timestamp.
-func (r *Rounds) Covered(at int64) bool { return at <= r.asker.covered.Load() }
+// QuorumAcked reports whether every write that has yet to begin will be stamped above a timestamp.
+func (r *Rounds) QuorumAcked(at int64) bool { return at <= r.asker.quorumAcked.Load() }
 
 // Reached returns the highest time that a quorum of the keepers is known to have reached, or 0.
-func (r *Rounds) Reached() int64 { return max(r.asker.covered.Load(), r.witnessed.Load()) }
+func (r *Rounds) Reached() int64 { return max(r.asker.quorumAcked.Load(), r.witnessed.Load()) }
 
 // NoteWitnessed takes a time that both this node and a neighbour have reached. In a small cluster the two are a quorum.
 // Its calls come one at a time.
@@ -287,10 +287,10 @@ func (r *Rounds) NoteWitnessed(at int64) {
 	}
 }
 
-// AfterCover calls done, perhaps inline, once a timestamp is covered, or with an error if the keepers are out of
+// AfterQuorumAck calls done, perhaps inline, once a timestamp is quorum-acked, or with an error if the keepers are out of
 // reach. done must not block.
-func (r *Rounds) AfterCover(at int64, done func(error)) {
-	r.wait(waiter{cover: at}, func(_ result, err error) { done(err) })
+func (r *Rounds) AfterQuorumAck(at int64, done func(error)) {
+	r.wait(waiter{awaitAck: at}, func(_ result, err error) { done(err) })
 }
 
 func (r *Rounds) wait(w waiter, done func(result, error)) {

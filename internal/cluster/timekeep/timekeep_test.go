@@ -15,7 +15,7 @@ func sixKeepers() *pb.Epoch { return epochOf(1, 1, 2, 3, 4, 5, 6) }
 func (n *network) mustHear(id uint32, at int64) {
 	n.t.Helper()
 	if got := n.round(id); got.highest < at || n.nodes[id].Clock.Now() < at {
-		n.t.Fatalf("node %d heard %d and its clock is %d, though %d is covered", id, got.highest, n.nodes[id].Clock.Now(), at)
+		n.t.Fatalf("node %d heard %d and its clock is %d, though %d is quorum-acked", id, got.highest, n.nodes[id].Clock.Now(), at)
 	}
 }
 
@@ -26,11 +26,11 @@ func (n *network) mustFail(o *outcome, words string) {
 	}
 }
 
-func TestRoundHearsWhatAnotherQuorumCovered(t *testing.T) {
+func TestRoundHearsWhatAnotherQuorumAcked(t *testing.T) {
 	for _, size := range []uint32{8, 100} {
 		n := newNetwork(t, size, sixKeepers())
 		n.silence(1, 2)
-		at := n.cover(size)
+		at := n.awaitAck(size)
 		n.silence(5, 6)
 		n.start(3, 2, nil) // with an old disk
 		n.mustHear(size-1, at)
@@ -44,7 +44,7 @@ func TestWriteDoesNotJoinARoundThatHasLeft(t *testing.T) {
 		early := n.begin(size-1, waiter{})
 		n.sleep(time.Millisecond)
 		n.silence()
-		at := n.cover(size)
+		at := n.awaitAck(size)
 		answers := n.held
 		n.hold = func(l letter) bool { return l.Kind == pb.RoundMessage_OFFER }
 		late := n.begin(size-1, waiter{})
@@ -53,7 +53,7 @@ func TestWriteDoesNotJoinARoundThatHasLeft(t *testing.T) {
 		n.mustEnd(early)
 		n.silence()
 		if n.mustEnd(late).highest < at {
-			t.Fatalf("the round heard %d after %d was covered", late.highest, at)
+			t.Fatalf("the round heard %d after %d was quorum-acked", late.highest, at)
 		}
 	}
 }
@@ -63,7 +63,7 @@ func TestQuietRoundCoversAllThatItHears(t *testing.T) {
 	n.round(7)
 	n.sleep(time.Second)
 	n.nodes[8].Clock.Tick()
-	if got := n.round(8); !n.nodes[8].Covered(got.highest) {
+	if got := n.round(8); !n.nodes[8].QuorumAcked(got.highest) {
 		t.Fatalf("%d needs a second round", got.highest)
 	}
 }
@@ -88,7 +88,7 @@ func TestThreeOfSixAreNoQuorum(t *testing.T) {
 func TestOddNumberNeedsASpareBesideARestartedKeeper(t *testing.T) {
 	n := newNetwork(t, 7, epochOf(1, 1, 2, 3, 4, 5))
 	n.silence(4, 5)
-	at := n.cover(7)
+	at := n.awaitAck(7)
 	n.start(3, 2, nil).rejoined = true
 	n.silence(1, 2)
 	n.mustFail(n.begin(6, waiter{}), "takes 4 of the 5")
@@ -107,20 +107,20 @@ func TestSmallClusterCountsAKeeperThatHasRejoined(t *testing.T) {
 	n.nodes[2].rejoined = true
 	n.sleep(2 * longestRetry)
 	n.round(1)
-	n.nodes[2].life++ // it notices a revert
+	n.nodes[2].incarnation++ // it notices a revert
 	n.mustFail(n.begin(1, waiter{}), "node 3")
 }
 
 func TestKeeperRefuses(t *testing.T) {
 	for want, spoil := range map[pb.RoundMessage_Refusal]func(keeper *node, offer *pb.RoundMessage){
-		pb.RoundMessage_NONE:         func(*node, *pb.RoundMessage) {},
-		pb.RoundMessage_OTHER_LIFE:   func(k *node, _ *pb.RoundMessage) { k.life++ },
-		pb.RoundMessage_SEALED:       func(k *node, _ *pb.RoundMessage) { k.Learn(&pb.Epoch{Number: 2}) },
-		pb.RoundMessage_OVER_CEILING: func(k *node, m *pb.RoundMessage) { k.ceiling = m.Clock - 1 },
-		pb.RoundMessage_WRONG_DATE:   func(_ *node, m *pb.RoundMessage) { m.Clock += 1_100_000 },
+		pb.RoundMessage_NONE:              func(*node, *pb.RoundMessage) {},
+		pb.RoundMessage_OTHER_INCARNATION: func(k *node, _ *pb.RoundMessage) { k.incarnation++ },
+		pb.RoundMessage_SEALED:            func(k *node, _ *pb.RoundMessage) { k.Learn(&pb.Epoch{Number: 2}) },
+		pb.RoundMessage_OVER_CLOCK_BOUND:  func(k *node, m *pb.RoundMessage) { k.clockBound = m.Clock - 1 },
+		pb.RoundMessage_WRONG_DATE:        func(_ *node, m *pb.RoundMessage) { m.Clock += 1_100_000 },
 	} {
 		k := newNetwork(t, 6, sixKeepers()).nodes[1]
-		offer := &pb.RoundMessage{Version: version(k.epoch), Life: 1, Dated: true, Clock: k.Clock.Now()}
+		offer := &pb.RoundMessage{Version: version(k.epoch), Incarnation: 1, Dated: true, Clock: k.Clock.Now()}
 		spoil(k, offer)
 		if got := k.keeper.answer(offer).Refusal; got != want {
 			t.Errorf("got %v, want %v", got, want)
@@ -226,7 +226,7 @@ func TestWorkOfTheBusiestNodeIsBounded(t *testing.T) {
 
 func TestCloseEndsEveryWait(t *testing.T) {
 	n := newNetwork(t, 8, nil)
-	before := n.begin(8, waiter{cover: 1})
+	before := n.begin(8, waiter{awaitAck: 1})
 	n.nodes[8].Close()
 	n.mustFail(before, "stopping")
 	n.mustFail(n.begin(8, waiter{}), "stopping")

@@ -227,7 +227,7 @@ func (c *Cluster) Kill(i int) { c.process(i).end(syscall.SIGKILL) }
 func (c *Cluster) Terminate(i int) { c.process(i).end(syscall.SIGTERM) }
 
 // Pause freezes node i.
-func (c *Cluster) Pause(i int) { c.process(i).signal(syscall.SIGSTOP) }
+func (c *Cluster) Pause(i int) { c.process(i).pause() }
 
 // Resume undoes Pause.
 func (c *Cluster) Resume(i int) { c.process(i).signal(syscall.SIGCONT) }

@@ -72,7 +72,7 @@ func (g *Gateway) Kill() { g.process.Load().end(syscall.SIGKILL) }
 func (g *Gateway) Terminate() { g.process.Load().end(syscall.SIGTERM) }
 
 // Pause freezes it.
-func (g *Gateway) Pause() { g.process.Load().signal(syscall.SIGSTOP) }
+func (g *Gateway) Pause() { g.process.Load().pause() }
 
 // Resume undoes Pause.
 func (g *Gateway) Resume() { g.process.Load().signal(syscall.SIGCONT) }

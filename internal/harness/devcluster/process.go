@@ -85,6 +85,15 @@ func (p *process) running() bool {
 // signal does nothing to a process that has exited.
 func (p *process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
 
+// pause returns once the process stands still. The signal goes to one thread, and the others run on until that one has had a processor.
+// It may also be held up by a stalled disk, so the wait has a limit.
+func (p *process) pause() {
+	p.signal(syscall.SIGSTOP)
+	for limit := time.Now().Add(5 * time.Second); runs(p.cmd.Process.Pid) && time.Now().Before(limit); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func (p *process) end(s syscall.Signal) {
 	p.told.Store(true)
 	p.signal(s)

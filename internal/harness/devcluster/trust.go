@@ -17,6 +17,6 @@ func (c *Cluster) trustFirst(ctx context.Context, pool *transport.Pool, everStar
 		return
 	}
 	if known := send(ctx, pool, first, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{WithNodes: true}}}).GetLookup().GetNodes(); len(known) >= everStarted {
-		send(ctx, pool, first, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: waiting.Life}}})
+		send(ctx, pool, first, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: waiting.Incarnation}}})
 	}
 }

@@ -79,6 +79,8 @@ type Config struct {
 	// Tell receives each line of the story. Progress may call status, from any goroutine, until it is stopped.
 	Tell     func(line string)
 	Progress func(status func() string) (stop func())
+
+	undoes uint64 // for a test, in place of the rewind that the hard case undoes
 }
 
 // Default returns a drill that a laptop finishes in well under a minute. It lacks a seed and a binary.

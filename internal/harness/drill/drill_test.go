@@ -101,9 +101,21 @@ func TestTwoWorkersPassTheHardCase(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, r := range reports {
-		if s := r.Checksums; r.Wrong > 0 || r.BadDiscarded < 2000 || r.LateRepairS == 0 || r.UndoS == 0 || len(s) != 3 || s[0].Rows != 2000 || s[1].Rows != 2000 {
+		if s := r.Checksums; r.Wrong > 0 || r.BadDiscarded < 2000 || r.LateRepairS == 0 || r.UndoS == 0 || len(s) != 4 || r.UndoFailure != "" || s[0].Rows != 2000 || s[1].Rows != 2000 {
 			t.Errorf("%v\n%+v\n%+v", r, r.Repair, s)
 		}
+	}
+}
+
+func TestTheHardCaseIsJudgedThoughItsUndoFails(t *testing.T) {
+	t.Parallel()
+	c := small(t)
+	c.Client = connect(t, devtest.Start(t, devcluster.Options{Nodes: 1}))
+	c.Hard, c.Corrupt, c.Scattered = true, c.Invoices, 30
+	c.undoes = 99 // there is none
+	r := mustPass(t, c)
+	if s := r.Checksums; r.UndoFailure == "" || len(s) != 3 || s[1].Rows != 2000 {
+		t.Errorf("%+v\n%+v", r.Repair, s)
 	}
 }
 

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,8 +18,8 @@ import (
 
 // hardCase is the story for more data than one client can read. Each reading of the past is shared by all the workers, and runs beside a rewind.
 //
-//	scattered damage, overwrite of all, rest, repair by tag | rewind, settling   | undo, collection   | (traffic stops)
-//	                                                        | read as of before  | read as of rewind  | read the present
+//	scattered damage, overwrite of all, rest, repair by tag | rewind, settling   | undo               | its settling     | (traffic stops)
+//	                                                        | read as of before  | read as of rewind  | read as of undo  | read the present
 func (d *drill) hardCase(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -42,7 +43,7 @@ func (d *drill) hardCase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// What is older than the undo needs is now left to collection.
+	// A pin keeps the undos of later rewinds possible, so collection can now take only what was replaced before the early deploy.
 	_, release, err := d.pinAs(ctx, fmt.Sprintf("drill-%d-undo", d.Seed), client.Timestamp(repair.At-1))
 	if err != nil {
 		return err
@@ -185,14 +186,17 @@ func (d *drill) rewindAll(ctx context.Context, before client.Timestamp) (rewound
 	return done, err
 }
 
-// undoAll undoes the rewind, and returns once the data has been read as the rewind left it.
+// undoAll undoes the rewind, and returns once the data has been read as each left it. An undo that fails is only noted, so that the rest is still judged.
 func (d *drill) undoAll(ctx context.Context, repair rewound) error {
 	if err := d.announce(ctx, report.Undo); err != nil {
 		return err
 	}
 	judge := d.readPast(ctx, "the invoices after the rewind", client.Timestamp(repair.At))
-	done, err := d.rewind(ctx, report.Undo, &d.report.UndoS, "Undid it", undoKeyByKey(repair.ID, "drill: undo the repair"), record.Rewind{To: repair.At - 1, Only: repair.Tag})
-	if err == nil {
+	done, err := d.rewind(ctx, report.Undo, &d.report.UndoS, "Undid it", undoKeyByKey(cmp.Or(d.undoes, repair.ID), "drill: undo the repair"), record.Rewind{To: repair.At - 1, Only: repair.Tag})
+	if d.report.UndoFailure = done.Failure; done.Failure != "" {
+		d.tell("The undo failed: %s", done.Failure)
+		d.record.Release()
+	} else if err == nil {
 		err = d.enterInRecord(ctx, done)
 	}
 	if err == nil {
@@ -200,6 +204,9 @@ func (d *drill) undoAll(ctx context.Context, repair rewound) error {
 	}
 	if err == nil {
 		_, err = judge()
+	}
+	if err == nil && done.Failure == "" {
+		_, err = d.readPast(ctx, "the invoices after the undo", client.Timestamp(done.At))()
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package drill
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -154,6 +155,8 @@ type rewound struct {
 	record.Rewind
 	ID     uint64
 	Ranges int
+	// Failure is set if it is the hard case's undo, and has ended without changing anything.
+	Failure string
 
 	visible time.Time // on the leader
 }
@@ -177,7 +180,9 @@ func (d *drill) rewind(ctx context.Context, phase string, seconds *float64, verb
 			stopSplitting()
 			d.tell("%s in %s: %s changed at one timestamp, as rewind %d.", verb, report.Duration(*seconds), text.Count(job.Ranges, "range"), job.ID)
 		})
-		if err != nil {
+		if err != nil && d.Hard && phase == report.Undo && d.stopped(ctx, job, err) {
+			return rewound{Failure: err.Error()}, nil
+		} else if err != nil {
 			return rewound{}, fmt.Errorf("%s: %w", phase, err)
 		}
 		meaning.At, meaning.Tag = int64(job.At), record.RewindTag(job.ID)
@@ -185,6 +190,16 @@ func (d *drill) rewind(ctx context.Context, phase string, seconds *float64, verb
 	})
 	done.visible = visible
 	return done, err
+}
+
+// stopped cancels a rewind that has not ended, and reports whether it has surely changed nothing.
+func (d *drill) stopped(ctx context.Context, job client.Rewind, err error) bool {
+	if job.ID == 0 {
+		return !errors.Is(err, client.ErrUnknownOutcome)
+	} else if !job.Ended() {
+		job, _ = d.Client.CancelRewind(ctx, job.ID) // without an answer it has not ended
+	}
+	return job.Ended() && !job.Committed()
 }
 
 // timeRewind runs a plan, killing its coordinator if asked to. It calls visible as soon as the rewind is,

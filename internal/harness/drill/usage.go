@@ -56,6 +56,7 @@ func (u *usage) ask(ctx context.Context) (_ []client.NodeStatus, all bool) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	nodes, _ := u.client.Nodes(ctx)
+	nodes = slices.DeleteFunc(nodes, func(n client.Node) bool { return n.State == client.Lost || n.State == client.Removed })
 	answers := make([]client.NodeStatus, len(nodes))
 	var asking sync.WaitGroup
 	for i, n := range nodes {

@@ -27,20 +27,20 @@ func (d *drill) decide(ctx context.Context, in func(dataset.Key) bool, upTo int6
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(bulkWidth)
-	for _, doubt := range d.record.Doubts(in, upTo) {
+	for _, ambiguous := range d.record.AmbiguousKeys(in, upTo) {
 		group.Go(func() error {
 			var shown []record.Version
-			history := d.Client.History(ctx, d.data.Bytes(doubt.Key), client.HistoryOptions{})
+			history := d.Client.History(ctx, d.data.Bytes(ambiguous.Key), client.HistoryOptions{})
 			for v, err := range history.All() {
 				if err != nil {
 					return fmt.Errorf("learning an unknown outcome: %w", err)
 				}
-				if int64(v.At) <= doubt.Since {
+				if int64(v.At) <= ambiguous.Since {
 					break
 				}
-				shown = append(shown, d.observe(doubt.Key, v))
+				shown = append(shown, d.observe(ambiguous.Key, v))
 			}
-			d.record.Settle(doubt, int64(history.At()), shown)
+			d.record.Settle(ambiguous, int64(history.At()), shown)
 			return nil
 		})
 	}

@@ -33,8 +33,8 @@ func New(rng *rand.Rand) (s Secret) {
 // Digits returns the number as a value.
 func (s Secret) Digits() []byte { return strconv.AppendInt(nil, s.Number, 10) }
 
-// isIn also looks for the number as the index of changes has it. The ends of each may be part of a repeat.
-func (s Secret) isIn(data []byte) bool {
+// IsIn reports whether some bytes hold the secret. It also looks for the number as the index of changes has it. The ends of each may be part of a repeat.
+func (s Secret) IsIn(data []byte) bool {
 	return slices.ContainsFunc([][]byte{s.Value, s.Digits(), binary.AppendVarint(nil, s.Number)}, func(form []byte) bool {
 		return bytes.Contains(data, form[1:len(form)-1])
 	})
@@ -64,7 +64,7 @@ func (s Secret) Files(fsys vfs.FS, path string) (found []string, err error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(file)
-	if s.isIn(data) {
+	if s.IsIn(data) {
 		found = []string{path}
 	}
 	return found, errors.Join(err, file.Close())

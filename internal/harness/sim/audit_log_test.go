@@ -57,7 +57,7 @@ func (c *cluster) trustALoneNode() (m *machine, startOthers func()) {
 	c.powerOff(m)()
 	c.eventually("the node to be trusted", func() error {
 		w := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore().GetWaiting()
-		if resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.GetLife(), Stopped: w.GetUnreachable()}}}); resp.Error != nil {
+		if resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: w.GetIncarnation(), Stopped: w.GetUnreachable()}}}); resp.Error != nil {
 			return resp.Error
 		}
 		return nil
@@ -84,7 +84,7 @@ func TestAuditEntryIsLostWithTheOnlyDiskThatHasIt(t *testing.T) {
 		c.eventually("the others to serve the log", func() (err error) {
 			for _, other := range others {
 				if w := c.admin.ask(other, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore().GetWaiting(); len(w.GetUnreachable()) == 1 {
-					c.admin.ask(other, &pb.Request{Reason: "later", Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.Life, Stopped: w.Unreachable}}})
+					c.admin.ask(other, &pb.Request{Reason: "later", Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: w.Incarnation, Stopped: w.Unreachable}}})
 				}
 			}
 			log, err = collect(c.admin.client.AuditLog(context.Background(), client.AuditOptions{Action: "node trust"}))

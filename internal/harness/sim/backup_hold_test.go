@@ -8,6 +8,7 @@ import (
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // withOneGoodChain plays a scenario in which only the older of two chains has the keys from before some damage.
@@ -104,4 +105,28 @@ func TestRestoreThatRacesAnExpiryIsWholeOrWritesNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The storage is slow, and the new cluster stands still while the old one takes its next backup.
+func TestAnotherClustersRestoreLosesItsChainToExpiry(t *testing.T) {
+	playDisaster(t, 10*time.Second, func(c *cluster) {
+		c.write(keySpace...)
+		opts := client.RestoreOptions{At: c.backUp().Chain.To}
+		heir := c.heir(c.vault, 3)
+		c.vault.latency = 5 * time.Second
+		opts.Progress = func(r client.Restored) {
+			if r.At != 0 && c.vault.latency != 0 {
+				defer heir.onAll(heir.machines, heir.pause)()
+				c.vault.latency = 0
+				c.driver.Sleep(3 * time.Second)
+				c.expireBackups()
+			}
+		}
+		ctx, cancel := heir.admin.process.WithTimeout(context.Background(), patience)
+		defer cancel()
+		_, err := heir.admin.client.Restore(ctx, backupURL, opts)
+		knownbug.Shows(t, "is missing", err)
+		heir.shutDown()
+		c.stopBackups()
+	})
 }

@@ -48,12 +48,12 @@ func (c *cluster) leaveFree(m *machine, bytes uint64) (undo func()) {
 
 // failDisk gives a running machine I/O errors until its node has stopped at them. Its undo starts it on the mended disk.
 func (c *cluster) failDisk(m *machine) (undo func()) {
-	l := m.life
+	l := m.incarnation
 	if l == nil || l.node == nil || l.stopping {
 		return nil
 	}
 	l.disk.Failing.Store(true)
-	for end := c.world.Now() + patience; m.life == l && !l.failed.Load(); c.driver.Sleep(time.Millisecond) {
+	for end := c.world.Now() + patience; m.incarnation == l && !l.failed.Load(); c.driver.Sleep(time.Millisecond) {
 		if m.registered().Gone() { // it has closed its store, and will never touch the disk
 			c.crash(m)
 			return func() { c.start(m) }
@@ -62,7 +62,7 @@ func (c *cluster) failDisk(m *machine) (undo func()) {
 			c.fail("no progress", "%s goes on with a failing disk", m.address)
 		}
 	}
-	if m.life == l {
+	if m.incarnation == l {
 		c.counts["nodes stopped by I/O errors"]++
 		c.crash(m)
 	}
@@ -71,7 +71,7 @@ func (c *cluster) failDisk(m *machine) (undo func()) {
 
 // stopsAt reports whether an error is the one that a failing disk should end the process with: it names a file.
 // The engine may call it from a goroutine of its own.
-func (l *life) stopsAt(err error) bool {
+func (l *incarnation) stopsAt(err error) bool {
 	expected := l.disk.Failing.Load() && strings.Contains(err.Error(), syscall.EIO.Error()) && strings.Contains(err.Error(), dataDir+"/store/")
 	if expected {
 		l.failed.Store(true)

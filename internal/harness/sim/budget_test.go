@@ -15,7 +15,7 @@ import (
 func TestWorkIsDoneWithNothingToSpare(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		report := func(m *machine) *budget.Report {
-			_, r := m.life.node.Timings()
+			_, r := m.incarnation.node.Timings()
 			return r
 		}
 		c.write("a", "b", "f", "k")

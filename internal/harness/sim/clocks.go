@@ -46,11 +46,11 @@ type timekeeping struct {
 	// nows are the calls of `ebb now`.
 	nows []*check.Instant
 	// starting has when each process first said that it did not know the time.
-	starting map[*life]time.Duration
+	starting map[*incarnation]time.Duration
 	// led has the processes that have spoken as a range's leader.
-	led map[*life]bool
+	led map[*incarnation]bool
 	// promised has when one process last told another that it holds its promise.
-	promised map[[2]*life]time.Duration
+	promised map[[2]*incarnation]time.Duration
 }
 
 func (c *cluster) mislead() { c.misled, c.jumped = cmp.Or(c.misled, c.world.Now()), true }
@@ -130,27 +130,48 @@ func (c *cluster) stepClock(by time.Duration) error {
 // wrong, or a leader has waited in vain for a majority.
 func (c *cluster) watchClocks(from, to string, message any) {
 	if c.starting == nil {
-		c.starting, c.led, c.promised = map[*life]time.Duration{}, map[*life]bool{}, map[[2]*life]time.Duration{}
+		c.starting, c.led, c.promised = map[*incarnation]time.Duration{}, map[*incarnation]bool{}, map[[2]*incarnation]time.Duration{}
 	}
 	switch message := message.(type) {
 	case *pb.Packet:
 		if slices.ContainsFunc(message.Messages, isAppend) {
-			c.led[c.at(from).life] = true
+			c.led[c.at(from).incarnation] = true
 		}
 		if sender, receiver := c.at(from), c.at(to); message.GetHeartbeat().GetEpoch() != 0 && receiver != nil {
-			c.promised[[2]*life{sender.life, receiver.life}] = c.world.Now()
+			c.promised[[2]*incarnation{sender.incarnation, receiver.incarnation}] = c.world.Now()
 		}
 	case *pb.Response:
 		m, asker := c.at(from), c.at(to)
 		if reading := message.GetClockReading(); reading == nil || reading.Physical != 0 || asker == nil {
 			return
 		}
-		if c.starting[asker.life] == 0 {
-			c.starting[asker.life] = c.world.Now()
+		if c.starting[asker.incarnation] == 0 {
+			c.starting[asker.incarnation] = c.world.Now()
 		}
-		makesDo := c.led[asker.life] && c.world.Now()-c.starting[asker.life] > startAlone
+		makesDo := c.led[asker.incarnation] && c.world.Now()-c.starting[asker.incarnation] > startAlone
 		if (m.wallIsWrong() || asker.wallIsWrong()) && (c.mostAreWrong() || makesDo) {
 			c.mislead()
+		}
+	}
+}
+
+// watchSlowReadings notes the one case in which cluster time falls further behind than machines have stood still. A node that starts takes
+// the time from an answer, and lets its own wall clock say how old that is. If cluster time is far behind that clock, it counts no age.
+func watchSlowReadings(c *cluster) func(from, to string, message any, delay time.Duration) {
+	unset := map[*incarnation]bool{} // as of each process's latest question
+	return func(from, to string, message any, delay time.Duration) {
+		switch message := message.(type) {
+		case *pb.Request:
+			if ask := message.GetReadClock(); ask != nil && c.at(from) != nil {
+				unset[c.at(from).incarnation] = ask.Physical == 0
+			}
+		case *pb.Response:
+			if physical := message.GetClockReading().GetPhysical(); physical != 0 && c.at(to) != nil && unset[c.at(to).incarnation] {
+				lag := min(time.Duration(world.Timestamp(c.world.Now())-physical)*time.Microsecond, c.behind)
+				if lag > hlc.MaxOffset*time.Microsecond {
+					c.behind = max(c.behind, lag+delay)
+				}
+			}
 		}
 	}
 }

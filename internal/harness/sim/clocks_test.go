@@ -87,7 +87,7 @@ func TestOneRangeReturnsFromAFullStop(t *testing.T) {
 		c.requireTrueTimeOfARead(10*time.Second - (c.driver.Mono() - began))
 		c.requireNoKeepers("a write", &c.admin.put("", "a").Call)
 		// With the fourth timekeeper, the range writes within the same limit, though others stay off.
-		off := slices.DeleteFunc(c.having(c.epochOn(holders[0]).KeeperIDs()), func(m *machine) bool { return m.life != nil })
+		off := slices.DeleteFunc(c.having(c.epochOn(holders[0]).KeeperIDs()), func(m *machine) bool { return m.incarnation != nil })
 		for _, m := range off[2:] {
 			c.start(m)
 		}
@@ -144,7 +144,7 @@ func TestFullStopWithAMinorityOfWrongClocks(t *testing.T) {
 	})
 }
 
-// Its ceiling is two seconds ahead, and by its own wall clock long past.
+// Its clock bound is two seconds ahead, and by its own wall clock long past.
 func TestQuickRestartWithAWrongClock(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {
 		defer c.meanwhile(50*time.Millisecond, func(a *actor) { a.put("", a.keys(1)...) })()

@@ -17,17 +17,17 @@ func init() {
 // clone boots a copy of a running machine's disk. From then on the machine is the clone, and the original is set beside it.
 func (c *cluster) clone(m *machine, sharing *simnet.Sharing) {
 	c.logf("sim", "%s is cloned", m.address)
-	m.original, m.life, m.disk = m.life, nil, m.disk.AfterPowerLoss(c.world.Rand)
+	m.original, m.incarnation, m.disk = m.incarnation, nil, m.disk.AfterPowerLoss(c.world.Rand)
 	m.original.endpoint.Share(sharing)
 	c.forgot, c.restored = true, m
 	c.start(m)
-	m.original.cloned, m.life.cloned = true, true
+	m.original.cloned, m.incarnation.cloned = true, true
 }
 
 func (c *cluster) endOriginal(m *machine) {
 	if l := m.original; l != nil {
 		m.original = nil
-		c.end(&machine{life: l, address: m.address}, nil)
+		c.end(&machine{incarnation: l, address: m.address}, nil)
 	}
 }
 
@@ -37,13 +37,13 @@ func (c *cluster) endClone(m *machine) {
 		c.logf("sim", "the clone of %s is thrown away", m.address)
 		m.original = nil
 		c.end(m, l.disk)
-		m.life = l
+		m.incarnation = l
 		l.endpoint.Unshare()
 	}
 }
 
 // stopsAsSuperseded ends a process that has found a later copy of itself running, and reports whether that is the error.
-func (c *cluster) stopsAsSuperseded(m *machine, l *life, err error) bool {
+func (c *cluster) stopsAsSuperseded(m *machine, l *incarnation, err error) bool {
 	if !l.cloned || !errors.Is(err, node.ErrSuperseded) {
 		return false
 	}
@@ -52,7 +52,7 @@ func (c *cluster) stopsAsSuperseded(m *machine, l *life, err error) bool {
 		switch {
 		case m.original == l:
 			c.endOriginal(m)
-		case m.life != l:
+		case m.incarnation != l:
 		case m.original != nil:
 			c.endClone(m)
 		default: // the other has been thrown away since
@@ -65,7 +65,7 @@ func (c *cluster) stopsAsSuperseded(m *machine, l *life, err error) bool {
 // cloneAtRandom lets each sender reach either copy, and draws again from time to time. Its undo throws one away.
 func (c *cluster) cloneAtRandom(m *machine) (undo func()) {
 	w := c.world
-	if l := m.life; c.forgot || m.id == 0 || l == nil || l.node == nil || l.stopping || l.disk.Failing.Load() {
+	if l := m.incarnation; c.forgot || m.id == 0 || l == nil || l.node == nil || l.stopping || l.disk.Failing.Load() {
 		return nil
 	}
 	reaches := map[string]bool{}
@@ -75,7 +75,7 @@ func (c *cluster) cloneAtRandom(m *machine) (undo func()) {
 		}
 		return reaches[from]
 	}})
-	c.driver.Sleep(2 * time.Second) // the clone waits out its ceiling
+	c.driver.Sleep(2 * time.Second) // the clone waits out its clock bound
 	for end := w.Now() + w.Between(time.Second, 4*time.Second); w.Now() < end; {
 		clear(reaches)
 		for _, other := range c.others(m) { // the clone is admitted only if all reach it for a while

@@ -105,9 +105,9 @@ func TestOriginalOfACloneStops(t *testing.T) {
 		defer c.transfers()()
 		r := c.replicasOf("a")
 		c.clone(r[0], &simnet.Sharing{Reaches: func(from string) bool { return from == r[1].address }})
-		clone := r[0].life
+		clone := r[0].incarnation
 		c.within(10*time.Second, "the original to stop", func() error {
-			if r[0].original != nil || r[0].life != clone {
+			if r[0].original != nil || r[0].incarnation != clone {
 				return errors.New("the clone is not the only copy")
 			}
 			return nil
@@ -129,7 +129,7 @@ func TestOriginalOutlivesItsClone(t *testing.T) {
 		c.driver.Sleep(5 * time.Second)
 		c.crash(r[0])
 		c.succeed(3*time.Second, "a read", func() *check.Call { return &c.admin.get(0, "a").Call })
-		if r[1].life != original {
+		if r[1].incarnation != original {
 			c.fail("scenario", "the original has stopped")
 		}
 	})
@@ -143,7 +143,7 @@ func TestCloneWaitsUntilItIsOnRecord(t *testing.T) {
 		c.ambush = func(from, _ string, message any) {
 			p, _ := message.(*pb.Packet)
 			if from == r[2].address && slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Kind == pb.RangeMessage_WITNESS }) {
-				c.world.Fail(&check.Violation{Rule: "scenario", Detail: "the recall is answered while the log is stalled"})
+				c.world.Fail(&check.Violation{Rule: "scenario", Detail: "the resync is answered while the log is stalled"})
 			}
 		}
 		c.clone(r[1], &simnet.Sharing{Reaches: func(string) bool { return false }})

@@ -56,16 +56,16 @@ type machine struct {
 	// Syncs of the Raft log take extraSync longer, and none ends before stalledUntil.
 	extraSync, stalledUntil time.Duration
 	// withheld is how much of each second's CPU its kernel says that the hypervisor has kept. It slows nothing.
-	withheld time.Duration
-	life     *life // nil while it is down
+	withheld    time.Duration
+	incarnation *incarnation // nil while it is down
 	// original is a process that runs on at the address, on the disk that this machine's was cloned from.
-	original *life
+	original *incarnation
 	// remains is set from when its process is killed until it starts another or loses power.
 	remains *remains
 }
 
-// life is one process of a machine.
-type life struct {
+// incarnation is one process of a machine.
+type incarnation struct {
 	loop     *beatingLoop
 	process  *world.Process
 	endpoint *simnet.Endpoint
@@ -89,7 +89,7 @@ func newCluster(w *world.World, opts Options, s shape) *cluster {
 		txns:   map[txnID]*check.Txn{}, witness: witness{logs: map[uint64]*rangeLog{}}, counts: map[string]int{},
 	}
 	c.closing = sched.NewGroup(c.driver)
-	c.network.Watch = c.watch
+	c.network.Watch, c.network.WatchDelay = c.watch, watchSlowReadings(c)
 	return c
 }
 
@@ -152,17 +152,17 @@ func (c *cluster) joinList(m *machine) []string {
 
 // start boots a machine that is down.
 func (c *cluster) start(m *machine) {
-	if m.life != nil {
+	if m.incarnation != nil {
 		return
 	}
 	c.logf("sim", "%s starts", m.address)
 	p := c.world.NewProcess(&m.clock)
-	l := &life{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk, record: m.takeRemains(p), loop: newBeatingLoop(p)}
-	m.life = l
+	l := &incarnation{process: p, endpoint: c.network.Attach(m.address, p), booting: sched.NewGroup(p), disk: m.disk, record: m.takeRemains(p), loop: newBeatingLoop(p)}
+	m.incarnation = l
 	m.disk.BeforeSync = func() {
 		c.counts["log syncs"]++
 		p.Sleep(c.world.Between(c.syncTime/2, 2*c.syncTime) + m.extraSync)
-		for m.life == l && c.world.Now() < m.stalledUntil {
+		for m.incarnation == l && c.world.Now() < m.stalledUntil {
 			p.Sleep(min(m.stalledUntil-c.world.Now(), 250*time.Millisecond))
 		}
 	}
@@ -170,7 +170,7 @@ func (c *cluster) start(m *machine) {
 		if l.stopsAt(err) || c.stopsAsSuperseded(m, l, err) {
 			return
 		}
-		if m.life == l {
+		if m.incarnation == l {
 			c.world.Fail(&check.Violation{Rule: "node failed", Detail: fmt.Sprintf("at %v: %s: %v", c.world.Now(), m.address, err)})
 		}
 	}
@@ -192,7 +192,7 @@ func (c *cluster) start(m *machine) {
 
 // crash cuts a machine's power.
 func (c *cluster) crash(m *machine) {
-	if m.remains = nil; m.life != nil {
+	if m.remains = nil; m.incarnation != nil {
 		c.logf("sim", "%s loses power", m.address)
 		c.end(m, m.disk.AfterPowerLoss(c.world.Rand))
 	}
@@ -202,8 +202,8 @@ func (c *cluster) crash(m *machine) {
 // when it is closed, so the process closes itself, cut off from the network and on a disk that nobody will read again.
 func (c *cluster) end(m *machine, left *disk.Disk) {
 	c.endOriginal(m)
-	l := m.life
-	m.life, m.disk = nil, left
+	l := m.incarnation
+	m.incarnation, m.disk = nil, left
 	l.endpoint.Close()
 	l.process.Resume()
 	stuck := c.driver.After(time.Minute, func() {
@@ -222,7 +222,7 @@ func (c *cluster) end(m *machine, left *disk.Disk) {
 
 func (c *cluster) shutDown() {
 	for _, m := range c.machines {
-		if m.life != nil {
+		if m.incarnation != nil {
 			c.end(m, nil)
 		}
 	}

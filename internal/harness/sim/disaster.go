@@ -35,7 +35,7 @@ type vault struct {
 var errVault = errors.New("the simulated store has failed")
 
 // openVault returns the storage as one process sees it. A process that is paused in a call finishes it when it wakes.
-func (c *cluster) openVault(m *machine, l *life) object.Opener {
+func (c *cluster) openVault(m *machine, l *incarnation) object.Opener {
 	return func(string) (object.Store, error) {
 		v, w := c.vault, c.world
 		return v.Through(func(ctx context.Context) error {
@@ -47,7 +47,7 @@ func (c *cluster) openVault(m *machine, l *life) object.Opener {
 			if !sched.Sleep(ctx, l.process, delay) {
 				return ctx.Err()
 			}
-			if m.life != l && m.original != l || v.failOdds > 0 && w.OneIn(v.failOdds) {
+			if m.incarnation != l && m.original != l || v.failOdds > 0 && w.OneIn(v.failOdds) {
 				c.counts["fault failed store"]++
 				return errVault
 			}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/sim/check"
 )
@@ -221,6 +222,42 @@ func TestScheduleOutlastsAnOutageOfTheStore(t *testing.T) {
 			c.fail("scenario", "the chain of %d did not go on: %+v", full, job)
 		}
 		c.inRestored(during, func(*cluster) {})
+	})
+}
+
+func TestRestoreOutlastsAnOutageOfTheStoreWhileItPlans(t *testing.T) {
+	playDisaster(t, 2*time.Second, func(c *cluster) {
+		c.admin.put("", "a")
+		c.backUp()
+		c.settle()
+		heir := c.heir(c.copyVault(), 3)
+		restore := func(report func(client.Restored)) (client.Restored, error) {
+			ctx, cancel := heir.admin.process.WithTimeout(context.Background(), patience)
+			defer cancel()
+			return heir.admin.client.Restore(ctx, backupURL, client.RestoreOptions{Progress: report})
+		}
+		heir.vault.failOdds = 1
+		began := c.world.Now()
+		if _, err := restore(nil); err == nil || c.world.Now()-began > 15*time.Second {
+			c.fail("scenario", "a restore from a store that never answered ended in %v after %v", err, c.world.Now()-began)
+		}
+
+		// A plan takes dozens of calls, so the outage begins after the first few.
+		heir.vault.failOdds, heir.vault.latency = 0, time.Second
+		outage := sched.NewGroup(c.driver)
+		outage.Go(func() {
+			c.driver.Sleep(2 * time.Second)
+			heir.vault.failOdds, heir.vault.latency = 1, 0
+			c.driver.Sleep(30 * time.Second)
+			heir.calmVault()
+		})
+		var told string
+		_, err := restore(func(p client.Restored) { told = cmp.Or(told, p.Trouble) })
+		if outage.Wait(); err != nil || !strings.Contains(told, errVault.Error()) {
+			c.fail("scenario", "the restore ended in %v, and meanwhile said %q", err, told)
+		}
+		heir.restore(c, 0, false)
+		heir.finishAsHeir(c)
 	})
 }
 

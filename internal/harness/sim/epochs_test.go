@@ -18,7 +18,7 @@ func (c *cluster) having(ids []uint32) []*machine {
 }
 
 func (c *cluster) metaRoute() *pb.Route {
-	running := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.life != nil })]
+	running := c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.incarnation != nil })]
 	return c.admin.ask(running, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{}}}).GetLookup().Meta
 }
 
@@ -167,7 +167,7 @@ func TestThreeKeepersSurviveADeathAndARestartWithTheSameDisk(t *testing.T) {
 	}
 }
 
-// After two restarts, the keeper's run record no longer names the life that the epoch knows.
+// After two restarts, the keeper's run record no longer names the incarnation that the epoch knows.
 func TestThreeKeepersAreReplacedAfterADeathAndTwoRestarts(t *testing.T) {
 	s := steady(4)
 	s.zones = 3

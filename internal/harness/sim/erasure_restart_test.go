@@ -130,10 +130,10 @@ func TestErasureHoldsForAClientThatReachesTheOriginalOfAClone(t *testing.T) {
 		y.writeEach("wrong", 2)
 		c.driver.Sleep(2 * time.Second)
 		m := c.replicasOf("t")[1]
-		life := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().Keeper.Life
+		incarnation := c.admin.ask(m, &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().Keeper.Incarnation
 		defer c.loseWhile(func(_, _ string, message any) bool {
 			req, _ := message.(*pb.Request)
-			return req.GetReport().GetStatus().GetKeeper().GetLife() == life
+			return req.GetReport().GetStatus().GetKeeper().GetIncarnation() == incarnation
 		})()
 		revealed := false
 		c.clone(m, &simnet.Sharing{Apart: true, Reaches: func(from string) bool { return revealed && from == c.admin.address }})

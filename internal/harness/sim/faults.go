@@ -30,7 +30,7 @@ type trouble struct {
 	jumped bool
 	timekeeping
 	// onLog, if set, is called by each task that logs a message, and may block it.
-	onLog func(l *life, message string)
+	onLog func(l *incarnation, message string)
 	// ambush, if set, sees every message.
 	ambush func(from, to string, message any)
 }
@@ -165,7 +165,7 @@ func (c *cluster) powerOff(m *machine) (undo func()) {
 
 // handOverAndStop is a restart for an upgrade, which may not wait long enough.
 func (c *cluster) handOverAndStop(m *machine) (undo func()) {
-	l := m.life
+	l := m.incarnation
 	if l == nil || l.node == nil {
 		return nil
 	}
@@ -181,11 +181,11 @@ func (c *cluster) handOverAndStop(m *machine) (undo func()) {
 }
 
 func (c *cluster) pause(m *machine) (undo func()) {
-	if m.life == nil {
+	if m.incarnation == nil {
 		return nil
 	}
-	m.life.process.Pause()
-	return m.life.process.Resume
+	m.incarnation.process.Pause()
+	return m.incarnation.process.Resume
 }
 
 func (c *cluster) stall(m *machine) (undo func()) {

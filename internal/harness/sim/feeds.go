@@ -81,7 +81,7 @@ func (f *feedFollower) scanAsOf(at int64) {
 	f.Scan(ctx, at)
 }
 
-// consumeSome is one life of a partition's consumer, which may end after any event.
+// consumeSome is one incarnation of a partition's consumer, which may end after any event.
 func (f *feedFollower) consumeSome(ctx context.Context, partition int) error {
 	opts, odds := client.FeedOptions{Interval: pick(f.world, 5*time.Millisecond, 30*time.Millisecond, 0, 0)}, pick(f.world, 3, 30, 300)
 	if !f.call.Named {

@@ -83,7 +83,7 @@ func BenchmarkNodeCost(b *testing.B) {
 				for _, m := range roles[role] {
 					v := p.byAddress[m.address]
 					messages, kB = append(messages, float64(v.messages)/seconds), append(kB, float64(v.bytes)/1000/seconds)
-					ms = append(ms, m.life.process.Busy().Seconds()*1000/seconds)
+					ms = append(ms, m.incarnation.process.Busy().Seconds()*1000/seconds)
 				}
 				b.Logf("%4d %-11s median and most: %s messages, %s kB, %s ms", len(ms), role, medianAndMost(messages), medianAndMost(kB), medianAndMost(ms))
 			}

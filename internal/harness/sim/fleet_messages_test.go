@@ -23,8 +23,8 @@ var fleetCalls = flag.Float64("fleet-calls", 4167, "the calls a second that each
 // gatherer leaves clients' requests unread until the next beat, as a busy node's poller does.
 type gatherer struct {
 	simnet.Server
-	life *life
-	held []func()
+	incarnation *incarnation
+	held        []func()
 }
 
 func (g *gatherer) Handle(req *pb.Request, done func(*pb.Response)) {
@@ -33,8 +33,8 @@ func (g *gatherer) Handle(req *pb.Request, done func(*pb.Response)) {
 		return
 	}
 	if g.held = append(g.held, func() { g.Server.Handle(req, done) }); len(g.held) == 1 {
-		p := g.life.process
-		p.After(sched.BeatEvery-(p.Mono()+g.life.loop.offset)%sched.BeatEvery+time.Microsecond, func() {
+		p := g.incarnation.process
+		p.After(sched.BeatEvery-(p.Mono()+g.incarnation.loop.offset)%sched.BeatEvery+time.Microsecond, func() {
 			for _, handle := range g.held {
 				handle()
 			}
@@ -46,9 +46,9 @@ func (g *gatherer) Handle(req *pb.Request, done func(*pb.Response)) {
 // onTheBeat gives every node a beat from now on.
 func (c *cluster) onTheBeat() {
 	for _, m := range c.machines {
-		if m.life != nil {
-			m.life.loop.stretches = ^uint64(0)
-			m.life.endpoint.Listen(&gatherer{Server: m.life.node, life: m.life})
+		if m.incarnation != nil {
+			m.incarnation.loop.stretches = ^uint64(0)
+			m.incarnation.endpoint.Listen(&gatherer{Server: m.incarnation.node, incarnation: m.incarnation})
 		}
 	}
 }

@@ -91,7 +91,7 @@ func (t tenures) worst() float64 {
 }
 
 func (f *fleet) tenures() (t tenures) {
-	running := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return m.life == nil })
+	running := slices.DeleteFunc(slices.Clone(f.machines), func(m *machine) bool { return m.incarnation == nil })
 	sched.Parallel(f.driver, len(running), len(running), func(i int) {
 		state := f.admin.ask(running[i], &pb.Request{Op: &pb.Request_GetNodeStatus{GetNodeStatus: &pb.GetNodeStatus{}}}).GetNodeStatus().GetStore()
 		t.leaders = append(t.leaders, int(state.GetLeaders()))

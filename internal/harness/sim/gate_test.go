@@ -47,7 +47,7 @@ func TestHealthyOnlyOnceARestoredNodeHasEveryRange(t *testing.T) {
 		for until := c.world.Now() + 8*time.Second; c.world.Now() < until; c.driver.Sleep(50 * time.Millisecond) {
 			if c.safeToStop() == nil {
 				c.fail("scenario", "status has no problem while a node lacks a range")
-			} else if m.life.node != nil && m.life.node.CaughtUp() {
+			} else if m.incarnation.node != nil && m.incarnation.node.CaughtUp() {
 				c.fail("scenario", "a node that lacks a range says that it has caught up")
 			}
 		}
@@ -56,7 +56,7 @@ func TestHealthyOnlyOnceARestoredNodeHasEveryRange(t *testing.T) {
 		}
 		c.eventually("a healthy status", c.safeToStop)
 		c.eventually("the node to catch up", func() error {
-			if !m.life.node.CaughtUp() {
+			if !m.incarnation.node.CaughtUp() {
 				return errors.New("it says that it has not")
 			}
 			return nil
@@ -68,7 +68,7 @@ func (c *cluster) requireNotLost(asked, m *machine, why string) {
 	lose := &pb.Request{TimeoutMs: 10_000, Op: &pb.Request_SetNode{SetNode: &pb.SetNode{Node: m.id, State: pb.Node_LOST}}}
 	var resp *pb.Response
 	answered := c.driver.NewSignal()
-	asked.life.node.Handle(lose, func(r *pb.Response) {
+	asked.incarnation.node.Handle(lose, func(r *pb.Response) {
 		resp = r
 		answered.Notify()
 	})

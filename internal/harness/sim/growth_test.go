@@ -72,7 +72,7 @@ func TestCopyThatRanAloneIsRebuilt(t *testing.T) {
 		restore()
 		c.network.Watch = func(string, string, any) {} // what it logs alone is no part of the cluster's history
 		c.eventually("the copy to lead", func() error {
-			c.admin.ask(first, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: c.waiting(first).GetLife()}}})
+			c.admin.ask(first, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: c.waiting(first).GetIncarnation()}}})
 			if e := c.admin.ask(first, &pb.Request{Op: &pb.Request_Split{Split: &pb.Split{Key: []byte("b")}}}).Error; e != nil {
 				return e
 			}
@@ -94,7 +94,7 @@ func TestWrongClockAtARestartJustAfterAJoin(t *testing.T) {
 	play(t, steady(2), func(c *cluster) {
 		founders, third := c.machines[:2:2], c.addMachine()
 		c.start(third)
-		for third.life.node == nil || third.life.node.Router() == nil {
+		for third.incarnation.node == nil || third.incarnation.node.Router() == nil {
 			c.driver.Sleep(time.Millisecond)
 		}
 		start := c.onAll(founders, c.powerOff)

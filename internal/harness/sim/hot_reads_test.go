@@ -53,7 +53,7 @@ func TestHotKeysRecoverFromAPause(t *testing.T) {
 	})
 }
 
-// At every instant some narrow read is taking holds, and the wide one has too many spans to share a round.
+// At every instant some narrow read is taking holds.
 func TestNarrowReadsDoNotStarveAWideOne(t *testing.T) {
 	t.Parallel()
 	runTimed(t, 3, func(c *timed) {
@@ -83,7 +83,6 @@ func TestReadersOfAStuckKeyHoldUpNoOtherRead(t *testing.T) {
 		}
 		defer c.flood(400, func(_ *timed, db *client.Client, _ int) { _ = scan(db, "locked") })()
 		c.driver.Sleep(2 * time.Second)
-		// It may share three rounds with new readers of the stuck key, each of which gives way after 50 ms.
 		if took := c.slowest(3*time.Second, func(db *client.Client) error { return scan(db, "free") }); took > 350*time.Millisecond {
 			t.Errorf("a scan of free keys took %v", took)
 		}

@@ -152,8 +152,8 @@ func TestLoneReadTakesOneMoreRoundTrip(t *testing.T) {
 // forgetAWrite has the leader and one follower commit a write, while the other is cut off. The leader then
 // stops, and the follower goes back to before the write. That and the other must not elect a leader.
 //
-// A simulated revert goes back to an earlier life, which the neighbours refuse in any case. A real one stays
-// within one life, and has only its sign to give it away. So the follower must have gone by that sign.
+// A simulated revert goes back to an earlier incarnation, which the neighbours refuse in any case. A real one stays
+// within one incarnation, and has only its sign to give it away. So the follower must have gone by that sign.
 func forgetAWrite(c *cluster, sign string, revert func(reverted, other *machine, s snapshot)) {
 	c.write("a")
 	r := c.replicasOf("a")
@@ -168,8 +168,8 @@ func forgetAWrite(c *cluster, sign string, revert func(reverted, other *machine,
 	if c.admin.get(0, "a"); len(c.waiting(r[2]).GetUnreachable()) == 0 {
 		c.fail("wrong answer", "the reverted node waits for nobody")
 	}
-	if !strings.Contains(s.life.revertNoticed, sign) {
-		c.fail("wrong answer", "the reverted node missed the sign %q, and logged %q", sign, s.life.revertNoticed)
+	if !strings.Contains(s.incarnation.revertNoticed, sign) {
+		c.fail("wrong answer", "the reverted node missed the sign %q, and logged %q", sign, s.incarnation.revertNoticed)
 	}
 }
 

@@ -38,7 +38,7 @@ func (m *machine) takeRemains(p *world.Process) *runrecord.Memory {
 func copyOf(original *runrecord.Memory) *runrecord.Memory {
 	record := new(runrecord.Memory)
 	from, to := original.Counters(), record.Counters()
-	to.Life.Store(from.Life.Load())
+	to.Incarnation.Store(from.Incarnation.Load())
 	to.Synced.Store(from.Synced.Load())
 	to.Turn.Store(from.Turn.Load())
 	to.Epoch.Store(from.Epoch.Load())
@@ -50,7 +50,7 @@ func copyOf(original *runrecord.Memory) *runrecord.Memory {
 
 // kill returns nil unless the machine was running.
 func (c *cluster) kill(m *machine) (start func()) {
-	l := m.life
+	l := m.incarnation
 	if l == nil {
 		return nil
 	}

@@ -164,27 +164,27 @@ func TestNoRunRecordBelowTheFloor(t *testing.T) {
 	})
 }
 
-// Otherwise the run record could admit one later life by one voter, and a copy of the disk another by its holder.
+// Otherwise the run record could admit one later incarnation by one voter, and a copy of the disk another by its holder.
 func TestCleanStopVoidsTheRunRecord(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		m := c.machines[1]
-		life := &m.life.record.Counters().Life
-		before := life.Load()
-		if c.stopCleanly(m); before == 0 || life.Load() != 0 {
-			c.fail("scenario", "the record named life %x, and now names %x", before, life.Load())
+		incarnation := &m.incarnation.record.Counters().Incarnation
+		before := incarnation.Load()
+		if c.stopCleanly(m); before == 0 || incarnation.Load() != 0 {
+			c.fail("scenario", "the record named incarnation %x, and now names %x", before, incarnation.Load())
 		}
 	})
 }
 
-// A snapshot of the machine has the run record too, so a revert lets a second life use it. The first has met only the node that then dies.
+// A snapshot of the machine has the run record too, so a revert lets a second incarnation use it. The first has met only the node that then dies.
 func TestRunRecordThatIsRevertedWithItsMachine(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		c.driver.Sleep(5 * time.Second)
 		r := c.replicasOf("a")
 		mend := c.isolate(r[2])
 		c.driver.Sleep(time.Second)
-		snapshot := &remains{copyOf(r[1].life.record), c.world.NewProcess(new(r[1].clock))}
-		snapshot.process.Succeed(r[1].life.process)
+		snapshot := &remains{copyOf(r[1].incarnation.record), c.world.NewProcess(new(r[1].clock))}
+		snapshot.process.Succeed(r[1].incarnation.process)
 		snapshot.process.Freeze()
 		start := c.kill(r[1])
 		old := r[1].disk.Synced()
@@ -209,10 +209,10 @@ func TestKillAfterAnUnnoticedRevert(t *testing.T) {
 		mendOther := c.isolate(r[2])
 		s := c.takeSnapshot(r[1])
 		c.kill(r[1])
-		// The machine goes on from the run record, so that the node which is cut off knows no later life.
-		r[1].remains = &remains{copyOf(s.life.record), r[1].remains.process}
+		// The machine goes on from the run record, so that the node which is cut off knows no later incarnation.
+		r[1].remains = &remains{copyOf(s.incarnation.record), r[1].remains.process}
 		r[1].disk = s.disk.Synced()
-		r[1].remains.process.Succeed(s.life.process)
+		r[1].remains.process.Succeed(s.incarnation.process)
 		c.start(r[1])
 		c.write("a")
 		c.driver.Sleep(2 * time.Second)

@@ -31,9 +31,26 @@ func (r *restorers) checkAnswer(job *liveRestore) {
 	case errors.Is(err, client.ErrConflict) && said("holds the moment"): // no backup has reached it yet
 	case job.racesExpiry && (said("has expired") || said("holds the moment") || said("is missing")):
 	case errors.Is(err, client.ErrRefused) && said("the latest backup is older"): // the store has been away for long
+	case (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrNotFound)) && said("holds the time from"): // the second, once its job has started
+		r.gapsClaimed = append(r.gapsClaimed, err)
 	case !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, client.ErrDiskFull):
 		r.fail("unexpected error", "a restore: %v", err)
 	}
+}
+
+// checkGap requires that the backups lack the time that a refusal names. They do if a full backup came later than the retention.
+func (r *restorers) checkGap(claim error) {
+	var found client.Backups
+	r.eventually("the backups", func() (err error) {
+		found, err = r.admin.client.ListBackups(context.Background(), backupURL)
+		return err
+	})
+	for i := 1; i < len(found.Chains); i++ {
+		if from, to := found.Chains[i-1].To, found.Chains[i].From; from < to && strings.Contains(claim.Error(), hlc.Format(int64(to))) {
+			return
+		}
+	}
+	r.fail(liveRestoreRule, "the chains are %+v, but a restore said: %v", found.Chains, claim)
 }
 
 // checkErasedAreNamed requires that a preview names the keys of its spans that were erased before it began, and shows none of them.
@@ -98,11 +115,16 @@ func (r *restorers) readHistory(from, until client.Timestamp) {
 // checkAll holds every restore that the cluster lists to the keys' history and to the audit log, whatever its caller was told.
 func (r *restorers) checkAll() {
 	r.readHistory(r.times[0], client.AsOfNow)
+	r.readSwitches()
 	var jobs []client.Rewind
 	r.eventually("the jobs", func() (err error) {
 		jobs, err = collect(r.admin.client.Rewinds(context.Background()))
 		return err
 	})
+	r.jobs = map[string]client.Rewind{}
+	for _, job := range jobs {
+		r.jobs[pb.RewindTag(job.ID)] = job
+	}
 	var log []client.AuditEntry
 	r.eventually("the audit log", func() (err error) {
 		log, err = collect(r.admin.client.AuditLog(context.Background(), client.AuditOptions{Action: "fix"}))
@@ -148,17 +170,16 @@ func (r *restorers) checkCommitted(job client.Rewind, asked *liveRestore, writte
 	var changed, kept []string
 	for _, key := range r.keys {
 		was, is, backedUp := before.rows[key], after.rows[key], asked.of.rows[key]
-		later := slices.DeleteFunc(slices.Clone(r.history[key]), func(v client.Version) bool { return until == 0 || v.At <= until || v.At >= job.At })
-		held := len(later) > 0
-		// A rewind has put back what the damage left. Whether any later write still stands beneath that, a feed does not say.
-		if held && strings.HasPrefix(later[len(later)-1].Tag, "rewind:") && was == r.valueAt(key, until) {
-			held = is == was
+		if keys.Has(erased, []byte(key)) || !keys.Has(spans, []byte(key)) { // which another may write at the same timestamp
+			continue
+		}
+		var must, may bool
+		if until != 0 {
+			must, may = r.keeps(key, until, job.At)
 		}
 		switch {
-		case keys.Has(erased, []byte(key)) || !keys.Has(spans, []byte(key)): // which another may write at the same timestamp
-			continue
 		case was == backedUp:
-		case held, until != 0 && was == "" && is == "" && r.swept[key[:len("t/0/")]]:
+		case must, may && is == was:
 			backedUp, kept = was, append(kept, key)
 		default:
 			changed = append(changed, key)

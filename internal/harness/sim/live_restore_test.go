@@ -4,16 +4,21 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // Live restores work on keys of their own, which are all erased at the end, since the usual model lacks them.
 // live_restore_check_test.go judges what they did.
+
+// addend is the amount of every add.
+const addend = 7
 
 // scanned is what a scan of the restorable keys gave.
 type scanned struct {
@@ -38,8 +43,11 @@ type restorers struct {
 	seen     []scanned
 	restores map[string]*liveRestore // by reason
 	history  map[string][]client.Version
-	// swept has the tenants that have been deleted whole, which leaves an absent key no version.
-	swept map[string]bool
+	// jobs has the records by their tags as rewinds, once the traffic has ended.
+	jobs map[string]client.Rewind
+	// gapsClaimed are the refusals for want of backups between the damage and the window.
+	gapsClaimed []error
+	switches    switches
 	// asked has the spans whose erasure was asked for, and hidden those for which it has returned.
 	asked, hidden []client.Span
 }
@@ -129,6 +137,26 @@ func TestLiveRestoreKeepsWhatCameAfterTheDamage(t *testing.T) {
 	})
 }
 
+// A preview goes on without its pin, whose refusal would have shown that the damage ended before the window.
+func TestPreviewOfAnOldRestoreNeedsNoPin(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r := c.newRestorers()
+		c.driver.Sleep(2 * time.Second)
+		job := r.newRestore(tenantKeys)
+		job.plan.Restore.Until = job.of.at
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, strings.HasPrefix(req.GetPutPin().GetPin().GetName(), keys.PreviewPin)
+		}
+		if err := r.preview(job); err != nil {
+			c.fail(liveRestoreRule, "the preview ended in %v", err)
+		}
+		c.network.Divert = nil
+		r.stopBackups()
+		r.tenancy.end()
+	})
+}
+
 // The restore has read and staged the keys by the time that they are erased.
 func TestLiveRestoreMeetsAnErasure(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
@@ -157,7 +185,7 @@ func (r *restorers) damageAll() {
 
 // newRestorers makes some history that only the backups still have, and pins all that follows.
 func (c *cluster) newRestorers() *restorers {
-	r := &restorers{tenancy: &tenancy{cluster: c}, restores: map[string]*liveRestore{}, history: map[string][]client.Version{}, swept: map[string]bool{}}
+	r := &restorers{tenancy: &tenancy{cluster: c}, restores: map[string]*liveRestore{}, history: map[string][]client.Version{}}
 	var fill []client.Write
 	for i := range 30 {
 		r.keys = append(r.keys, fmt.Sprintf("t/%d/%d", i/6, i%6))
@@ -198,11 +226,10 @@ func (r *restorers) write(a *actor) {
 	var writes []client.Write
 	for _, key := range toBytes(some(r.world, r.keys, 2)) {
 		put := client.Put(key, fmt.Append(nil, r.world.Rand.IntN(1e9)))
-		writes = append(writes, pick(r.world, put, put, client.Delete(key), client.Add(key, 7)))
+		writes = append(writes, pick(r.world, put, put, client.Delete(key), client.Add(key, addend)))
 	}
 	if r.world.OneIn(20) {
-		tenant := r.anyTenant()
-		writes, r.swept[string(tenant.Start)] = []client.Write{client.DeleteSpan(tenant)}, true
+		writes = []client.Write{client.DeleteSpan(r.anyTenant())}
 	}
 	a.sending = nil
 	_, _ = a.client.Txn(context.Background(), client.Txn{Then: writes, Tag: pick(r.world, "right", "wrong")}) // scans show what became of it
@@ -312,5 +339,8 @@ func (r *restorers) end() {
 	})
 	r.checkEqual("taking a restore back", tenantKeys, client.AsOfNow, before)
 	r.checkAll()
+	for _, claim := range r.gapsClaimed {
+		r.checkGap(claim)
+	}
 	r.tenancy.end()
 }

@@ -17,7 +17,7 @@ func (c *cluster) logf(who, format string, args ...any) {
 }
 
 // nodeLogger returns a logger that writes to the run's log for as long as l lasts, and notes l's first revert.
-func (c *cluster) nodeLogger(m *machine, l *life) *slog.Logger {
+func (c *cluster) nodeLogger(m *machine, l *incarnation) *slog.Logger {
 	level := slog.LevelInfo
 	if c.opts.Log != nil {
 		level = slog.LevelDebug
@@ -29,7 +29,7 @@ func (c *cluster) nodeLogger(m *machine, l *life) *slog.Logger {
 		if strings.Contains(line, "its run record shows") {
 			c.counts["starts with a run record"]++
 		}
-		if c.opts.Log != nil && m.life == l {
+		if c.opts.Log != nil && m.incarnation == l {
 			c.logf(m.address, "%s", line)
 		}
 	})

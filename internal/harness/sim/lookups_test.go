@@ -9,8 +9,11 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/harness/lookups"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
 	"github.com/ebbkv/ebb/internal/harness/tier"
 )
 
@@ -93,5 +96,69 @@ func TestLookupsEqualScansInStorms(t *testing.T) {
 				return
 			}
 		}
+	})
+}
+
+// A node that was paused sends a piece of a fix after the fix has committed and settled.
+func TestLatePieceOfAFixKeepsLookupsScanning(t *testing.T) {
+	playOffice(t, *scriptSeeds, func(*world.World) shape { return calm(3) }, func(o *office) {
+		spans := []client.Span{client.Prefix([]byte("b/"))}
+		setAll := func(status string) {
+			var writes []client.Write
+			for i := range 8 {
+				writes = append(writes, client.Put(fmt.Append(nil, "b/", i), fmt.Appendf(nil, `{"status":%q}`, status)))
+			}
+			o.commit("", writes...)
+		}
+		scanned := func() (n uint64) {
+			for range 10 { // each reports some stale postings
+				o.driver.Sleep(time.Second)
+				o.must("a lookup", func(ctx context.Context, c *client.Client) error {
+					found := client.IndexesOf(c).Lookup(ctx, "by_status", client.LookupOptions{Equal: []any{"paid"}})
+					_, err := found.Collect()
+					n = found.Scanned()
+					return err
+				})
+			}
+			return n
+		}
+		o.must("the index", func(ctx context.Context, c *client.Client) error {
+			return client.IndexesOf(c).Add(ctx, client.IndexSettings{Name: "by_status", Spans: spans, On: "value.status"})
+		})
+		setAll("open")
+		var pieces []*pb.Stage
+		o.network.Watch = func(_, _ string, message any) {
+			p, _ := message.(*pb.Packet)
+			for _, m := range p.GetMessages() {
+				for _, e := range m.Entries {
+					for _, command := range commandsOf(e) {
+						if len(command.Stage.GetFix().GetVersions()) > 0 {
+							pieces = append(pieces, command.Stage)
+						}
+					}
+				}
+			}
+		}
+		o.must("the fix", func(ctx context.Context, c *client.Client) error {
+			_, err := c.Fixes().Run(ctx, client.FixPlan{Spans: spans, Set: &client.Set{Assignments: []string{`status="paid"`}}, Reason: unrecorded})
+			return err
+		})
+		o.network.Watch = nil
+		if setAll("void"); scanned() > 0 {
+			o.fail("scenario", "lookups scan before any piece is late")
+		}
+		for _, piece := range pieces {
+			o.eventually("the late piece", func() error {
+				if e := o.admin.ask(o.replicasOf("b/")[0], &pb.Request{Op: &pb.Request_Stage{Stage: piece}}).Error; e != nil {
+					return e
+				}
+				return nil
+			})
+		}
+		var verdict error
+		if n := scanned(); n > 0 {
+			verdict = fmt.Errorf("a lookup has scanned %d rows", n)
+		}
+		knownbug.Shows(t, "has scanned", verdict)
 	})
 }

@@ -150,7 +150,7 @@ func TestLockMayPrecedeItsRoundAndACommitMayNot(t *testing.T) {
 	})
 }
 
-// loseRoundsAfterOne lets a call be stamped, and never covered.
+// loseRoundsAfterOne lets a call be stamped, and never quorum-acked.
 func (c *cluster) loseRoundsAfterOne() (mend func()) {
 	rounds := map[uint64]bool{}
 	return c.loseRoundsFrom(func(message any) bool {
@@ -161,7 +161,7 @@ func (c *cluster) loseRoundsAfterOne() (mend func()) {
 	})
 }
 
-func TestNothingIsAcknowledgedBeforeItIsCovered(t *testing.T) {
+func TestNothingIsAcknowledgedBeforeAQuorumOfKeepersHasIt(t *testing.T) {
 	t.Parallel()
 	playEachCommit(t, func(c *cluster, commit func() *check.Call) {
 		defer c.loseRoundsAfterOne()()
@@ -171,7 +171,7 @@ func TestNothingIsAcknowledgedBeforeItIsCovered(t *testing.T) {
 }
 
 // Whoever has lost the answer to a rewind asks what became of it, and takes "committed" for the acknowledgement.
-func TestNobodyIsToldOfARewindBeforeItIsCovered(t *testing.T) {
+func TestNobodyIsToldOfARewindBeforeAQuorumOfKeepersHasIt(t *testing.T) {
 	t.Parallel()
 	for name, saysCommitted := range map[string]func(context.Context, *client.Client, uint64) bool{
 		"asking for it": func(ctx context.Context, db *client.Client, id uint64) bool {
@@ -195,10 +195,10 @@ func TestNobodyIsToldOfARewindBeforeItIsCovered(t *testing.T) {
 				r := rewindOf(everything, a.put("", "a").At-1, "")
 				mend := c.loseRoundsAfterOne()
 				c.require("a rewind that no keeper has heard of", &a.rewind(r).Call, check.Unknown)
-				for _, covered := range []bool{false, true} {
+				for _, quorumAcked := range []bool{false, true} {
 					ctx, cancel := a.context()
-					if says := saysCommitted(ctx, a.client, r.id); says != covered {
-						c.fail("scenario", "the rewind is said to have committed: %v; the keepers can be reached: %v", says, covered)
+					if says := saysCommitted(ctx, a.client, r.id); says != quorumAcked {
+						c.fail("scenario", "the rewind is said to have committed: %v; the keepers can be reached: %v", says, quorumAcked)
 					}
 					cancel()
 					mend()

@@ -13,7 +13,7 @@ import (
 func TestCleanStopNarrowsTheRunRecordToItsHolders(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		c.driver.Sleep(3 * time.Second)
-		record := c.machines[1].life.record
+		record := c.machines[1].incarnation.record
 		c.stopCleanly(c.machines[1])
 		var left pb.CleanStop
 		wide := func(r *pb.StoppedReplica) bool { return r.Holder == 0 || len(r.Voters) > 0 }

@@ -54,15 +54,15 @@ func (c *cluster) giveUpStrays() {
 // trust vouches for a machine's node, and reports whether it has. The node must be waiting, its disk must be
 // its latest, and every neighbour that it cannot reach must satisfy stopped.
 func (c *cluster) trust(m *machine, stopped func(node uint32) bool) bool {
-	l := m.life
+	l := m.incarnation
 	if l == nil || c.hasOldDisk(m) {
 		return false
 	}
 	w := c.waiting(m)
-	if m.life != l || c.hasOldDisk(m) || len(w.GetUnreachable()) == 0 && !w.GetSole() || slices.ContainsFunc(w.Unreachable, func(node uint32) bool { return !stopped(node) }) {
+	if m.incarnation != l || c.hasOldDisk(m) || len(w.GetUnreachable()) == 0 && !w.GetSole() || slices.ContainsFunc(w.Unreachable, func(node uint32) bool { return !stopped(node) }) {
 		return false
 	}
-	resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.Life, Stopped: w.Unreachable}}})
+	resp := c.admin.ask(m, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: w.Incarnation, Stopped: w.Unreachable}}})
 	c.logf("sim", "the operator trusts %s, beside %v: %v", m.address, w.Unreachable, resp.Error)
 	if resp.Error == nil {
 		c.counts["nodes trusted"]++
@@ -114,7 +114,7 @@ func (c *cluster) goneForGood(node uint32) bool {
 
 // stopped reports whether a node is gone or runs on no machine.
 func (c *cluster) stopped(node uint32) bool {
-	return c.goneForGood(node) || !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node && m.life != nil })
+	return c.goneForGood(node) || !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.id == node && m.incarnation != nil })
 }
 
 // mayBe reports whether a machine has a node's disk. A copy from before the node joined does not count.
@@ -125,8 +125,8 @@ func (m *machine) mayBe(node uint32) bool {
 
 // registered returns what a machine's process says of itself, as its log would show, or nil if it is not running.
 func (m *machine) registered() (self *pb.Node) {
-	if m.life != nil && m.life.node != nil {
-		m.life.node.Handle(&pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, func(r *pb.Response) { self = r.GetHello().GetNode() })
+	if m.incarnation != nil && m.incarnation.node != nil {
+		m.incarnation.node.Handle(&pb.Request{Op: &pb.Request_Hello{Hello: &pb.Hello{}}}, func(r *pb.Response) { self = r.GetHello().GetNode() })
 	}
 	return self
 }

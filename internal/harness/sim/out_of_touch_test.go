@@ -169,7 +169,7 @@ func TestRestartedMinorityVouchesForNoDate(t *testing.T) {
 // The late ones follow during the stop.
 func (c *cluster) hideByAFullStop(key string, late ...*machine) (date int64) {
 	date = c.write(key) + 15_000_000
-	c.onAll(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.life == nil }), c.powerOff)
+	c.onAll(slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return m.incarnation == nil }), c.powerOff)
 	c.stepEach(late, 30*time.Second)
 	c.driver.Sleep(time.Second)
 	c.startAll()

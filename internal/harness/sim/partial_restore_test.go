@@ -108,7 +108,7 @@ func TestOlderEpochFileGetsNoToken(t *testing.T) {
 	}
 }
 
-// The record of a clean stop names both neighbours as holders. The next life is sealed having met only one of them,
+// The record of a clean stop names both neighbours as holders. The next incarnation is sealed having met only one of them,
 // so the other would still vouch for a copy of the whole folder.
 func TestSealIsNotForgottenWithATokenThatWasNeverUsed(t *testing.T) {
 	play(t, steady(3), func(c *cluster) {

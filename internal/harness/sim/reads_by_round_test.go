@@ -136,7 +136,7 @@ func TestRoundConfirmsAReadWithoutTheFollowers(t *testing.T) {
 func TestRoundConfirmsNothingPastTheBound(t *testing.T) {
 	playByRounds(t, func(b *byRounds) {
 		defer b.leaveOnlyRounds()()
-		p, stopped, stutter := b.leader.life.process, false, sched.NewGroup(b.driver)
+		p, stopped, stutter := b.leader.incarnation.process, false, sched.NewGroup(b.driver)
 		stutter.Go(func() {
 			for ; !stopped; b.driver.Sleep(3 * time.Millisecond) {
 				p.Freeze()

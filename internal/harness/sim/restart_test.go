@@ -152,7 +152,7 @@ func TestEveryNodeStopsAndTwoReturn(t *testing.T) {
 }
 
 // The operator's word is held up until the node has started again from an old disk.
-func TestTrustIsForOneLife(t *testing.T) {
+func TestTrustIsForOneIncarnation(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r := c.replicasOf("a")
 		mend, restore := c.isolate(r[2]), c.rollBackLater(r[1])
@@ -164,7 +164,7 @@ func TestTrustIsForOneLife(t *testing.T) {
 		w := c.waiting(r[1])
 		restore()
 		c.driver.Sleep(4 * time.Second)
-		c.admin.ask(r[1], &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: w.Life, Stopped: w.Unreachable}}})
+		c.admin.ask(r[1], &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: w.Incarnation, Stopped: w.Unreachable}}})
 		c.refuses("a")
 	})
 }
@@ -175,7 +175,7 @@ func TestTrustBesideAHolderThatIsCutOff(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		c.lostUnlessRefused(func(stopped *machine) {
 			c.driver.Sleep(2 * time.Second)
-			c.admin.ask(stopped, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Life: c.waiting(stopped).GetLife()}}})
+			c.admin.ask(stopped, &pb.Request{Op: &pb.Request_Trust{Trust: &pb.Trust{Incarnation: c.waiting(stopped).GetIncarnation()}}})
 		})
 	})
 }
@@ -289,7 +289,7 @@ func TestOneOfFiveWaitsForAllTheOthers(t *testing.T) {
 	})
 }
 
-// The split named an earlier life, which is no reason to admit this one.
+// The split named an earlier incarnation, which is no reason to admit this one.
 func TestOldDiskOfAHalf(t *testing.T) {
 	s := calm(3)
 	s.splitKeys = []string{"j"}
@@ -319,7 +319,7 @@ func TestWritesGoOnWhileTheLeadersDiskPauses(t *testing.T) {
 	})
 }
 
-// Both followers acknowledge an entry that the leader has yet to sync, but one knows of a later life of the other. If they took it for
+// Both followers acknowledge an entry that the leader has yet to sync, but one knows of a later incarnation of the other. If they took it for
 // committed, then the leader's crash and one old disk could leave it on one follower alone, after that one had said that it lacked it.
 func TestFollowerThatHasRestartedDoesNotStandInForTheLeadersDisk(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
@@ -332,7 +332,7 @@ func TestFollowerThatHasRestartedDoesNotStandInForTheLeadersDisk(t *testing.T) {
 				first = m.Entries[0].Index
 			case first != 0 && raftpb.MessageType(m.Type) == raftpb.MsgAppResp && m.Index == first:
 				if acks++; acks > 1 {
-					m.OtherLife++
+					m.OtherIncarnation++
 				}
 			case first != 0 && m.Commit >= first:
 				c.world.Fail(&check.Violation{Rule: "committed too soon", Detail: m.String()})

@@ -40,7 +40,7 @@ func (c *cluster) heal() {
 	c.network.Heal()
 	for _, m := range c.machines {
 		c.start(m)
-		m.life.process.Resume()
+		m.incarnation.process.Resume()
 		m.extraSync, m.stalledUntil = 0, 0
 	}
 }

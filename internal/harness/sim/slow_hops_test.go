@@ -11,6 +11,7 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // busyCounters is calls that do not wait for each other, on counters that are all as busy, each in a range of its own. One in twenty adds to two
@@ -62,7 +63,7 @@ func (load busyCounters) offer(f *fleet, d time.Duration) (took []time.Duration,
 
 func BenchmarkBusyCountersOverSlowHops(b *testing.B) {
 	const ms = time.Millisecond
-	for _, load := range []busyCounters{{30 * ms, 300, 30}, {30 * ms, 60, 60}, {30 * ms, 12, 200}} {
+	for _, load := range []busyCounters{{30 * ms, 300, 30}, {45 * ms, 300, 30}, {30 * ms, 120, 45}, {30 * ms, 60, 60}, {30 * ms, 12, 200}} {
 		b.Run(fmt.Sprintf("hop=%v/counters=%d/each=%v", load.hop, load.counters, load.each), func(b *testing.B) {
 			inFleet(b, 6, load.counters/6, 0, func(f *fleet) {
 				took, failed := load.offer(f, 8*time.Second)
@@ -74,4 +75,16 @@ func BenchmarkBusyCountersOverSlowHops(b *testing.B) {
 			})
 		})
 	}
+}
+
+// Each hop takes as long as it does on a network with no room to spare.
+func TestBusyCountersTimeOutOverSlowHops(t *testing.T) {
+	t.Parallel()
+	var verdict error
+	inFleet(t, 6, 10, 0, func(f *fleet) {
+		if took, failed := (busyCounters{30 * time.Millisecond, 60, 60}).offer(f, 8*time.Second); failed > 0 {
+			verdict = fmt.Errorf("%d of %d calls failed", failed, len(took))
+		}
+	})
+	knownbug.Shows(t, "calls failed", verdict)
 }

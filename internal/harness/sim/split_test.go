@@ -68,9 +68,13 @@ func TestSplitOfManySpanDeletes(t *testing.T) {
 // A half has begun once it says anything but that it is missing. Its first entry can come much later, behind a snapshot.
 func TestLaggingReplicaDividesInStepsBeforeItsNextSplit(t *testing.T) {
 	play(t, oneRangeFor(20*time.Second), func(c *cluster) {
+		for _, key := range []string{"a", "g"} { // or a snapshot would be smaller than the entries that the replica misses
+			c.succeed(5*time.Second, "a write", func() *check.Call { return &c.admin.putBytes(key, 100<<10).Call })
+		}
 		before := c.eraseAfterManySpanDeletes()
 		lagging := c.replicasOf("k")[2]
 		heal := c.isolate(lagging)
+		c.driver.Sleep(time.Second / 2) // the simulated log is so short that it could turn over before the silence shows
 		c.eventually("a split", func() error { return c.admin.split("f") })
 		c.eventually("another", func() error { return c.admin.split("j") })
 		firstHeard := map[uint64]time.Duration{}

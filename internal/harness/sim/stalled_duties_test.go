@@ -9,8 +9,8 @@ import (
 // A node can join only through a leader that has begun its duties.
 func TestMetaLeaderWhoseDutiesHangIsReplaced(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
-		var hung *life
-		c.onLog = func(l *life, message string) {
+		var hung *incarnation
+		c.onLog = func(l *incarnation, message string) {
 			if message == "leading the meta range" && (hung == nil || hung == l) {
 				for hung = l; c.onLog != nil; {
 					l.process.Sleep(time.Second)

@@ -76,7 +76,7 @@ func TestOnlyVoterRestartsBesideADeadNode(t *testing.T) {
 		}
 		c.start(second)
 		c.driver.Sleep(2 * time.Second)
-		if second.life.node.Router() == nil {
+		if second.incarnation.node.Router() == nil {
 			c.fail("scenario", "the second node has not joined")
 		}
 		defer c.powerOff(second)()

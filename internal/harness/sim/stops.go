@@ -25,7 +25,7 @@ func init() {
 
 // stopCleanly does what SIGTERM does, and then cuts the power. It returns nil unless the machine was running.
 func (c *cluster) stopCleanly(m *machine) (start func()) {
-	l := m.life
+	l := m.incarnation
 	if l == nil || l.node == nil || l.stopping {
 		return nil
 	}
@@ -41,10 +41,10 @@ func (c *cluster) stopCleanly(m *machine) (start func()) {
 		l.endpoint.Close()
 		l.node = nil
 		if err := n.Close(); err != nil {
-			c.logf("sim", "closing %s: %v", m.address, err) // the next life must cope, as after a crash
+			c.logf("sim", "closing %s: %v", m.address, err) // the next incarnation must cope, as after a crash
 		}
 	})
-	if closed.Wait(context.Background(), sched.Forever); m.life == l {
+	if closed.Wait(context.Background(), sched.Forever); m.incarnation == l {
 		c.counts["clean stops"]++
 		c.crash(m)
 	}
@@ -102,7 +102,7 @@ func (c *cluster) stopAllAndStartSome(*machine) (undo func()) {
 	for _, m := range back {
 		c.start(m)
 	}
-	c.driver.Sleep(2800 * time.Millisecond) // a crashed node waits out its ceiling before it answers
+	c.driver.Sleep(2800 * time.Millisecond) // a crashed node waits out its clock bound before it answers
 	for _, m := range back {
 		c.trust(m, c.stopped)
 	}

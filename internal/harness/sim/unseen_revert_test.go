@@ -42,14 +42,14 @@ func TestRestartedNodeSeesThatItHadLostTime(t *testing.T) {
 		if c.servesAfter(func(_, other *machine) {
 			mend := c.isolate(other)
 			c.driver.Sleep(100 * time.Millisecond)
-			other.life.process.Freeze()
-			c.during(other.life.process.Resume, 10*time.Second)
+			other.incarnation.process.Freeze()
+			c.during(other.incarnation.process.Resume, 10*time.Second)
 			c.behind += 10 * time.Second
 			start := c.stopCleanly(other)
 			mend()
 			start()
 		}) {
-			c.fail("wrong answer", "a life that may have been reverted has been vouched for")
+			c.fail("wrong answer", "an incarnation that may have been reverted has been vouched for")
 		}
 	})
 }

@@ -124,10 +124,7 @@ type Participant struct {
 }
 
 // term is what a leader keeps for one leadership.
-type term struct {
-	forgetting
-	nextSweep time.Duration
-}
+type term struct{ nextSweep time.Duration }
 
 // NewParticipant returns that of a replica that does not lead.
 func (s *Stripe) NewParticipant(replica Replica, conflicts *concurrency.Manager) Participant {

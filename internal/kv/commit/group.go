@@ -117,8 +117,8 @@ func (p *Participant) prepareGroup(q *concurrency.Guard, asking *pb.Prepare) (an
 		return answered
 	}
 	members, onlyRead := make([]*pb.Txn, len(g.Members)), false
-	response, result := newPrepareResponse()
-	result.Heat = p.stripe.heat.ofGroup(g)
+	result := &pb.GroupResult{Heat: p.stripe.heat.ofGroup(g)}
+	response := &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Group: result}}}
 	for i, t := range g.Members {
 		if members[i] = nothing; HasLeft(t) {
 			continue
@@ -166,11 +166,11 @@ func (p *Participant) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
 	}
 	for key, needsValue := range keys.ReadBy(t, p.replica.Counters(t)) {
 		seen := p.see(key)
-		if seen == nil || needsValue && len(seen.value) > maxLockedValue || t.Force || keys.Remembers(seen.exists, seen.value) {
+		if seen == nil || needsValue && len(seen.Value) > maxLockedValue || t.Force || keys.Remembers(seen.Exists, seen.Value) {
 			return &pb.LeftOut{}
 		}
 		if !seen.told {
-			seen.told, result.Locked = true, append(result.Locked, seen.locked())
+			seen.told, result.Locked = true, append(result.Locked, seen.locked(key))
 		}
 	}
 	return nil
@@ -190,8 +190,8 @@ func (p *Participant) CommitGroup(q *concurrency.Guard, c *pb.Commit) (answered 
 		s.note(locked.Key, locked.Version.GetAt(), locked.Version.GetExists(), locked.Version.GetValue())
 	}
 	outcome, judged := &pb.Outcome{Members: newMessages[pb.Outcome](len(g.Members))}, false
-	response, result := newCommitResponse(outcome)
-	result.Results, result.Heat = newMessages[pb.TxnResult](len(g.Members)), p.stripe.heat.ofGroup(g)
+	result := &pb.GroupResult{Results: newMessages[pb.TxnResult](len(g.Members)), Heat: p.stripe.heat.ofGroup(g)}
+	response := &pb.Response{Result: &pb.Response_Commit{Commit: &pb.CommitResult{Group: result, Outcome: outcome}}}
 	for i, t := range g.Members {
 		if HasLeft(t) {
 			continue
@@ -222,11 +222,10 @@ func (p *Participant) CommitGroup(q *concurrency.Guard, c *pb.Commit) (answered 
 func (p *Participant) commitMember(m *concurrency.Guard, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
 	span, s := m.Group().Span, &p.stripe.group
 	e := eval.Evaluator{Counters: p.replica.Counters(t), Newest: func(key []byte) (*pb.Version, error) {
-		seen := s.find(key)
-		if seen == nil && keys.Contains(span, key) {
-			seen = p.see(key)
+		if s.seen[string(key)] != nil || keys.Contains(span, key) && p.see(key) != nil {
+			return &s.seen[string(key)].Version, nil
 		}
-		return s.versionOf(seen)
+		return nil, eval.ErrNotInMemory
 	}}
 	v, err := e.Evaluate(t)
 	if err != nil {
@@ -264,29 +263,6 @@ func (p *Participant) commitMember(m *concurrency.Guard, t *pb.Txn, result *pb.T
 	traceCommand(command, t, m.Part.Anchor)
 	p.replica.LogCommit(command, t, nil, nil)
 	return nil
-}
-
-// newPrepareResponse returns an answer, and the part of it to fill in. They share one allocation.
-func newPrepareResponse() (*pb.Response, *pb.GroupResult) {
-	m := &struct {
-		response pb.Response
-		op       pb.Response_Prepare
-		prepare  pb.PrepareResult
-		result   pb.GroupResult
-	}{}
-	m.response.Result, m.op.Prepare, m.prepare.Group = &m.op, &m.prepare, &m.result
-	return &m.response, &m.result
-}
-
-func newCommitResponse(outcome *pb.Outcome) (*pb.Response, *pb.GroupResult) {
-	m := &struct {
-		response pb.Response
-		op       pb.Response_Commit
-		commit   pb.CommitResult
-		result   pb.GroupResult
-	}{}
-	m.response.Result, m.op.Commit, m.commit.Group, m.commit.Outcome = &m.op, &m.commit, &m.result, outcome
-	return &m.response, &m.result
 }
 
 // newMessages returns a list of empty messages.

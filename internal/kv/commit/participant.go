@@ -101,25 +101,20 @@ func preparedAs(l *pb.Lock, then, otherwise eval.Effect) *pb.Response {
 // Resolve gives a lock its outcome.
 func (p *Participant) Resolve(q *concurrency.Guard, res *pb.Resolve) (answered bool) {
 	p.conflicts.Release(res.Id)
-	if p.replica.Locks().Find(res.Id) == nil && !p.replica.Logging(res.Id) && !p.replica.Abandons(res) {
-		p.conflicts.TurnAway(res.Id)
-		return p.replica.Reply(q, &pb.Response{})
+	l := p.replica.Locks().Find(res.Id)
+	unlocked := l == nil && !p.replica.Logging(res.Id)
+	if unlocked || l != nil && l.Fence != nil {
+		p.conflicts.TurnAway(res.Id) // or a fence that comes late would stop its spans until it was overdue
 	}
-	if l := p.replica.Locks().Find(res.Id); l != nil && l.Fence != nil {
-		p.conflicts.TurnAway(res.Id) // or a late copy would stop its spans again, until it was overdue
+	if unlocked && !p.replica.Abandons(res) {
+		return p.replica.Reply(q, &pb.Response{})
 	}
 	if ok, answered := p.replica.BeforeResolve(q, res); !ok {
 		return answered
 	}
 	// The keys unlock only with the clock past the commit timestamp, so later writes come after it.
 	p.stripe.Clock.Forward(res.Outcome.GetAt())
-	m := &struct {
-		command  pb.Command
-		resolve  pb.Resolve
-		response pb.Response
-	}{resolve: pb.Resolve{Id: res.Id, Outcome: res.Outcome}}
-	m.command.Stamp, m.command.Resolve = p.stripe.Clock.Stamp(), &m.resolve
-	p.replica.Log(&m.command, q, &m.response)
+	p.replica.Log(&pb.Command{Stamp: p.stripe.Clock.Stamp(), Resolve: &pb.Resolve{Id: res.Id, Outcome: res.Outcome}}, q, &pb.Response{})
 	return true
 }
 
@@ -134,4 +129,12 @@ func (p *Participant) Decide(q *concurrency.Guard, d *pb.Decide) (answered bool)
 	aborted := &pb.Decision{Id: d.Id, Anchor: d.Anchor, Outcome: &pb.Outcome{}, KeepUntil: d.Deadline}
 	p.replica.Log(&pb.Command{Stamp: p.stripe.Clock.Stamp(), Decision: aborted}, q, &pb.Response{Result: &pb.Response_Outcome{Outcome: aborted.Outcome}})
 	return true
+}
+
+// Forget hears that all of a decision's locks have been resolved. Until its deadline it must still refuse a second copy of its commit.
+func (p *Participant) Forget(q *concurrency.Guard, f *pb.Forget) (answered bool) {
+	if d := p.replica.Decisions().Find(f.Id); d != nil {
+		d.resolved = true
+	}
+	return p.replica.Reply(q, &pb.Response{})
 }

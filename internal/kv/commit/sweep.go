@@ -41,7 +41,6 @@ func (p *Participant) Sweep() (awake, swept bool) {
 	if p.replica.Now() >= lead.nextSweep && p.replica.MayLog() {
 		lead.nextSweep = p.replica.Now() + sweepEvery
 		p.sweepDecisions(p.replica.Decisions().All())
-		lead.expireForgotten(p.stripe.Clock.Now())
 		swept = true
 	} else if p.replica.Decisions().Len() >= manyDecisions && p.replica.MayLog() {
 		now, all := p.stripe.Clock.Now(), p.replica.Decisions().All()
@@ -49,7 +48,7 @@ func (p *Participant) Sweep() (awake, swept bool) {
 			p.sweepDecisions(all[:kept])
 		}
 	}
-	return p.replica.Decisions().Len()+p.conflicts.Holds()+len(lead.forgotten) > 0 || p.WatchesLocks(), swept
+	return p.replica.Decisions().Len()+p.conflicts.Holds() > 0 || p.WatchesLocks(), swept
 }
 
 // WatchesLocks reports whether a lock may soon be overdue. Ticking the tens of thousands of fences of a wide rewind would leave

@@ -61,7 +61,7 @@ func (p *Participant) Commit(q *concurrency.Guard, c *pb.Commit, safe int64) (an
 
 // checkUndecided refuses an attempt that may have been aborted by the time at.
 func (p *Participant) checkUndecided(c *pb.Commit, at int64) error {
-	if c.Id != nil && (at > c.Deadline || p.replica.Decisions().Find(c.Id) != nil || p.replica.Logging(c.Id) || p.term.hasForgotten(c.Id)) {
+	if c.Id != nil && (at > c.Deadline || p.replica.Decisions().Find(c.Id) != nil || p.replica.Logging(c.Id)) {
 		return pb.Errorf(pb.Code_CONFLICT, "the transaction was aborted while it waited")
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 // Who waits for whom:
 //
 //   - A call has one age, in every range and in every try. Of those who want a key, the oldest goes first.
+//     But as a lock goes, the writers that have waited for it and take none go before the next lock.
 //   - One that holds nothing may wait for anyone.
 //   - One that may hold locks elsewhere waits for a younger lock, but gives way to anything older, and comes
 //     back as old as it was. So waits that last all run from older to younger, and cannot form a cycle.
@@ -74,7 +75,7 @@ func (m *Manager) Sequence(g *Guard, a Access) (ok, givesWay bool) {
 		return false, false
 	}
 	// One that holds something is tried at every pass, since the waiter ahead may come to wait for just that.
-	if g.queued = true; !a.Holding && !g.HasClaim() {
+	if g.queued = true; !a.Holding && !g.HasClaim() && o.waiter != nil && o.waiter.Age <= g.Age {
 		g.behind = o.waiter
 	}
 	return false, false

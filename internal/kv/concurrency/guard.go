@@ -34,6 +34,9 @@ type Guard struct {
 	waiting
 	// slowestLock is the longest life of a lock that was taken after the request arrived, and that it waited out.
 	slowestLock time.Duration
+	// A read first met a lock in the term metIn, when the newest had the stamp metAt.
+	metIn *term
+	metAt int64
 }
 
 // waiting is what a request's last try has found.
@@ -119,6 +122,9 @@ func (g *Guard) Within(span *pb.Span) bool {
 func (g *Guard) Group() *pb.Group {
 	return cmp.Or(g.GetPrepare().GetGroup(), g.GetCommit().GetGroup())
 }
+
+// fleeting reports whether the request is done with its keys as soon as it is logged.
+func (g *Guard) fleeting() bool { return g.GetTxn() != nil || g.GetCommit() != nil }
 
 // IsFence reports whether the request prepares a rewind.
 func (g *Guard) IsFence() bool { return g.GetPrepare().GetLock().GetFence() != nil }

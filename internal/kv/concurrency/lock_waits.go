@@ -27,6 +27,22 @@ func (m *Manager) AwaitLock(g *Guard, l *Lock) (why string) {
 	return l.Describe()
 }
 
+// Precedes reports whether a current read of one key may be answered as of a lock's stamp, which must be no lower than least.
+// If not, it waits for that lock, but keeps no other off the key.
+//
+// A lock that this leader had yet to apply when it first tried the read belongs to a transaction that had not committed when
+// the read began. So the read may come first, and the next lock need not wait for the last one's resolve to replicate.
+func (m *Manager) Precedes(g *Guard, l *Lock, least int64) bool {
+	if g.metIn != m.term {
+		g.metIn = m.term
+		for _, standing := range m.replica.Locks().All() {
+			g.metAt = max(g.metAt, standing.Stamp)
+		}
+	}
+	g.blocker.lock = l
+	return l.Stamp > g.metAt && l.Stamp >= least
+}
+
 // Stuck reports whether a lock has stood for so long that a request gives up its place to those behind it.
 func (m *Manager) Stuck(l *Lock, g *Guard) bool { return m.patienceWith(l, g) <= 0 }
 

@@ -75,15 +75,19 @@ func (wq *waitQueue) ahead(g *Guard, a Access) *Guard {
 	if len(wq.waiters) == 0 {
 		return nil
 	}
-	// A transaction's commit is done with its keys as soon as it is logged.
-	mine, fleeting := g.Sketched(), g.GetTxn() != nil || g.GetCommit() != nil
+	mine, fleeting := g.Sketched(), g.fleeting()
 	for i := len(wq.waiters) - 1; i >= 0; i-- {
 		w := &wq.waiters[i]
-		if w.MayMeet(mine) && (w.excludes || !fleeting) && a.heeds(w) && w.queued && w.Age <= g.Age && g.conflicts(w.Guard) {
+		if w.MayMeet(mine) && (w.excludes || !fleeting) && a.heeds(w) && w.queued && (w.Age <= g.Age || !fleeting && w.goesFirst()) && g.conflicts(w.Guard) {
 			return w.Guard
 		}
 	}
 	return nil
+}
+
+// goesFirst reports whether a waiter's lock has been freed, so that retryCommits is about to serve it.
+func (w *waiter) goesFirst() bool {
+	return w.blocker.lock != nil && w.blocker.lock.freedBy != nil && w.fleeting()
 }
 
 // heeds reports whether a waiter's place in the queue counts.
@@ -155,12 +159,13 @@ func (wq *waitQueue) retry(server queueServer, now time.Duration) {
 	clear(waiting[len(wq.waiters):])
 }
 
-// retryCommits tries the commits whose lock has gone, before an older request can take the next. That
-// delays nobody, since they take none, and it frees the locks that they have in other ranges.
+// retryCommits tries the commits and plain writes whose lock has gone, before an older request can take the next.
+// That delays nobody, since they take none, and it frees the locks that they have in other ranges.
 func (wq *waitQueue) retryCommits(server queueServer) (freed uint64) {
 	for i := range wq.waiters {
-		if w := &wq.waiters[i]; w.blocker.lock != nil && !server.stillBlocks(w.blocker) && w.GetCommit() != nil {
+		if w := &wq.waiters[i]; w.blocker.lock != nil && !server.stillBlocks(w.blocker) && w.fleeting() {
 			answered := server.serve(w.Guard)
+			w.behind = nil // which may be one of its own age that follows it
 			*w = waiterOf(w.Guard)
 			w.answered, freed = answered, freed|w.mask
 		}

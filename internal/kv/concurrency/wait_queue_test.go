@@ -30,6 +30,10 @@ func putOf(key string) *Guard {
 	return &Guard{Request: &pb.Request{Op: &pb.Request_Txn{Txn: &pb.Txn{Then: []*pb.Write{{Key: []byte(key)}}}}}}
 }
 
+func prepareOf(key string) *Guard {
+	return &Guard{Request: &pb.Request{Op: &pb.Request_Prepare{Prepare: &pb.Prepare{}}}, Part: putOf(key).GetTxn()}
+}
+
 // join queues a request behind the gate's lock, with a deadline of one second.
 func (s *gate) join(wq *waitQueue, g *Guard, age int64) *Guard {
 	g.Age, g.Deadline, g.queued, g.exclusive = age, time.Second, true, true
@@ -50,7 +54,7 @@ func (s *gate) expectTries(t *testing.T, wq *waitQueue, now time.Duration, want 
 
 func TestQueueRetriesCommitsAndThenTheOldest(t *testing.T) {
 	s, wq := newGate(), &waitQueue{}
-	young, old, asOld := s.join(wq, putOf("a"), 2), s.join(wq, putOf("b"), 1), s.join(wq, putOf("c"), 1)
+	young, old, asOld := s.join(wq, prepareOf("a"), 2), s.join(wq, prepareOf("b"), 1), s.join(wq, prepareOf("c"), 1)
 	commit := s.join(wq, &Guard{Request: &pb.Request{Op: &pb.Request_Commit{Commit: &pb.Commit{Txn: putOf("d").GetTxn()}}}}, 3)
 	s.expectTries(t, wq, 0)
 	s.lock.dropped, s.open[commit], s.open[asOld] = true, true, true
@@ -60,7 +64,7 @@ func TestQueueRetriesCommitsAndThenTheOldest(t *testing.T) {
 
 func TestQueueSkipsAFollowerUntilItsLeaderLeaves(t *testing.T) {
 	s, wq, second := newGate(), &waitQueue{}, putOf("a")
-	first := s.join(wq, putOf("a"), 0)
+	first := s.join(wq, prepareOf("a"), 0)
 	if second.behind = wq.ahead(second, Access{}); second.behind != first || wq.ahead(putOf("b"), Access{}) != nil {
 		t.Fatal("a request must queue behind those with its keys, and no others")
 	}

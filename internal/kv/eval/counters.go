@@ -20,7 +20,7 @@ func CountersFor(t *pb.Txn, rg *pb.Range, policy *pb.Policy) (c keys.Counters) {
 }
 
 // judgeCounters returns a branch with its writes to counters as keys.Counters.Write has them, or refuses it.
-func (e *Evaluator) judgeCounters(writes []*pb.Write) ([]*pb.Write, error) {
+func (e *Evaluator) judgeCounters(writes []*pb.Write, conditions []*pb.Condition) ([]*pb.Write, error) {
 	judged := writes
 	for i, w := range writes {
 		if keys.DeletesSpan(w) || !e.Counters.Has(w.Key) {
@@ -28,7 +28,7 @@ func (e *Evaluator) judgeCounters(writes []*pb.Write) ([]*pb.Write, error) {
 		}
 		held, err := e.Newest(w.Key)
 		if err == nil {
-			w, err = e.Counters.Write(w, held)
+			w, err = e.Counters.Write(w, held, conditions)
 		}
 		if err != nil {
 			return nil, err
@@ -40,4 +40,9 @@ func (e *Evaluator) judgeCounters(writes []*pb.Write) ([]*pb.Write, error) {
 		}
 	}
 	return judged, nil
+}
+
+// ErrUnlistedCounter refuses a deletion of spans that cannot list its keys, and so could not keep a counter's number.
+func ErrUnlistedCounter(key []byte) error {
+	return pb.Errorf(pb.Code_LIMIT, "the counter %.200q is among too many keys to delete at once: delete the counters by their keys first", key)
 }

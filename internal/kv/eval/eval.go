@@ -105,11 +105,11 @@ func (e *Evaluator) Evaluate(t *pb.Txn) (v Verdict, err error) {
 		}
 	}
 	if v.Holds && v.Then.Err == nil {
-		if v.Then, err = e.effect(t.GetThen()); err != nil {
+		if v.Then, err = e.effect(t.GetThen(), t.GetConditions()); err != nil {
 			return v, err
 		}
 	}
-	v.Otherwise, err = e.effect(t.GetOtherwise())
+	v.Otherwise, err = e.effect(t.GetOtherwise(), t.GetConditions())
 	return v, err
 }
 
@@ -150,8 +150,8 @@ func (e *Evaluator) number(key []byte) (int64, error) {
 }
 
 // effect keeps an error that is the branch's own, since it matters only if the branch is taken.
-func (e *Evaluator) effect(writes []*pb.Write) (Effect, error) {
-	writes, err := e.judgeCounters(writes)
+func (e *Evaluator) effect(writes []*pb.Write, conditions []*pb.Condition) (Effect, error) {
+	writes, err := e.judgeCounters(writes, conditions)
 	f := Effect{Writes: writes}
 	if err == nil && slices.ContainsFunc(writes, needsData) {
 		if f.Writes, err = e.sum(writes); err == nil && slices.ContainsFunc(writes, keys.DeletesSpan) {
@@ -211,12 +211,12 @@ func (e *Evaluator) expand(writes []*pb.Write) (f Effect, _ error) {
 		}
 	}
 	if size > e.Listable && counter != nil { // only a listed deletion can keep its number
-		_, err := e.judgeCounters(counter)
-		return f, cmp.Or[error](err, pb.Errorf(pb.Code_LIMIT, "the counter %.200q is among too many keys to delete at once: delete the counters by their keys first", counter[0].Key))
+		_, err := e.judgeCounters(counter, nil)
+		return f, cmp.Or[error](err, ErrUnlistedCounter(counter[0].Key))
 	} else if size > e.Listable {
 		expanded, f.Unlisted, f.UnlistedBytes = slices.Clone(expanded[:named]), uint64(found), uint64(size)
 	}
-	listed, err := e.judgeCounters(expanded[named:])
+	listed, err := e.judgeCounters(expanded[named:], nil)
 	copy(expanded[named:], listed)
 	for _, span := range doomed {
 		expanded = append(expanded, &pb.Write{Kind: pb.Write_DELETE_SPAN, Key: span.Start, End: span.End})

@@ -20,15 +20,15 @@ import (
 
 // Oracle is a node's rounds with the timekeepers. timekeep.Rounds implements it, and explains the methods. None blocks.
 type Oracle interface {
-	Life() uint64
+	Incarnation() uint64
 	Small() bool
 	EchoSuffices() bool
 	Want() (round uint64, err error)
 	Heard() (round uint64, err error)
 	Gaps() (count uint64, steady bool)
 	Unavailable() error
-	Covered(at int64) bool
-	WantCover(at int64)
+	QuorumAcked(at int64) bool
+	WantQuorumAck(at int64)
 	NoteWitnessed(at int64)
 	CanWait(left time.Duration) bool
 	Flush() (wait time.Duration)
@@ -42,17 +42,17 @@ type Node struct {
 	RoundPutOff bool
 
 	rounds rounds
-	// uncovered is a stamp that the next round is to take along, or 0.
-	uncovered int64
-	stripes   []*Stripe
+	// unacked is a stamp that the next round is to take along, or 0.
+	unacked int64
+	stripes []*Stripe
 }
 
 // Needs is what a Stripe needs of its store.
 type Needs struct {
 	*consensus.Env
 	Clock *hlc.Clock
-	// Doubt returns a number that changes whenever the node may have missed an erasure.
-	Doubt func() uint64
+	// Staleness returns a number that changes whenever the node may have missed an erasure.
+	Staleness func() uint64
 	// Refused counts the requests that were refused for overload, or for want of the oracle.
 	Refused *uint64
 }
@@ -107,8 +107,8 @@ type Range struct {
 	unconfirmed []*Wait
 	// lastByEcho is the turn of the last of them that needs an echo.
 	lastByEcho uint64
-	// uncovered is the term's first stamp until the oracle is known to have it, and then 0.
-	uncovered int64
+	// unacked is the term's first stamp until the oracle is known to have it, and then 0.
+	unacked int64
 }
 
 // NewRange returns the part of a replica that does not lead.
@@ -120,8 +120,8 @@ func (s *Stripe) NewRange(replica Replica, group *consensus.Group) Range {
 func (r *Range) BeginTerm(began int64) {
 	r.terms++
 	if r.term = r.terms; r.replica.Range().Id != pb.MetaRange {
-		r.uncovered = began
-		r.stripe.Cover(began)
+		r.unacked = began
+		r.stripe.WantQuorumAck(began)
 	}
 }
 

@@ -17,8 +17,8 @@ type pastAnswer struct {
 	wait  *Wait
 	by    *Range
 	since time.Duration
-	// doubt is Needs.Doubt as it was worked out. The echo may show a revert, which raises another.
-	doubt uint64
+	// staleness is Needs.Staleness as it was worked out. The echo may show a revert, which raises another.
+	staleness uint64
 }
 
 // AsMember marks a request whose answer will rest on this node still being a member. UnderLease may replace the mark.
@@ -37,7 +37,7 @@ func (r *Range) awaitAnyEcho(w *Wait) {
 		w.end(s.overloaded("too many answers on node %d wait for a neighbour", s.needs.Node))
 		return
 	}
-	s.past = append(s.past, pastAnswer{w, r, s.now(), s.needs.Doubt()})
+	s.past = append(s.past, pastAnswer{w, r, s.now(), s.needs.Staleness()})
 }
 
 // sendPast is SendConfirmed for these answers.
@@ -45,9 +45,9 @@ func (s *Stripe) sendPast() (earliest uint64) {
 	echoed := s.needs.Leases.EchoedByMajority()
 	s.past = slices.DeleteFunc(s.past, func(a pastAnswer) bool {
 		switch {
-		case a.doubt == s.needs.Doubt() && a.wait.confirmation.turn <= echoed:
+		case a.staleness == s.needs.Staleness() && a.wait.confirmation.turn <= echoed:
 			a.wait.end(nil)
-		case a.doubt != s.needs.Doubt() || s.now()-a.since > lease.Duration:
+		case a.staleness != s.needs.Staleness() || s.now()-a.since > lease.Duration:
 			a.wait.end(a.by.replica.NotLeader())
 		default:
 			return false

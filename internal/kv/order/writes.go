@@ -50,8 +50,8 @@ type ordering struct {
 type unordered struct {
 	writes  []*Wait
 	checked time.Duration
-	// uncovered is the highest stamp that Cover has had in this turn, or 0.
-	uncovered int64
+	// unacked is the highest stamp that WantQuorumAck has had in this turn, or 0.
+	unacked int64
 	// hurried says that this turn has seen a request that will not wait for the batch.
 	hurried bool
 }
@@ -98,8 +98,8 @@ func (w *Wait) EarlyRound() uint64 { return w.ordering.early }
 // BeforeWrite reports whether a request that would change some key must wait for a round, as BeforeStamp does. Every range of a
 // transaction asks, since a read can show its part before any of it is acknowledged. See rounds.go for who relies on this.
 func (r *Range) BeforeWrite(w *Wait, write Write, deadline time.Duration) (waits bool) {
-	if oracle := r.stripe.node.Oracle; r.uncovered == 0 || oracle == nil || oracle.Covered(r.uncovered) || oracle.EchoSuffices() {
-		r.uncovered = 0
+	if oracle := r.stripe.node.Oracle; r.unacked == 0 || oracle == nil || oracle.QuorumAcked(r.unacked) || oracle.EchoSuffices() {
+		r.unacked = 0
 		return false
 	}
 	w.ordering.write, w.ordering.by, w.ordering.deadline = write, r, deadline
@@ -169,8 +169,8 @@ func (s *Stripe) RefuseAll(refusal func() *pb.Response) {
 	s.unordered.writes, s.past = nil, nil
 }
 
-// Cover has the turn's round take along a stamp that something will soon wait for, as an acknowledgement does.
-func (s *Stripe) Cover(stamp int64) { s.unordered.uncovered = max(s.unordered.uncovered, stamp) }
+// WantQuorumAck has the turn's round take along a stamp that something will soon wait for, as an acknowledgement does.
+func (s *Stripe) WantQuorumAck(stamp int64) { s.unordered.unacked = max(s.unordered.unacked, stamp) }
 
 // Hurry keeps the turn's round from being put off.
 func (s *Stripe) Hurry() { s.unordered.hurried = true }
@@ -188,16 +188,16 @@ func (n *Node) FlushRounds(beat, left time.Duration) time.Duration {
 	}
 	wait, hurried := sched.Forever, false
 	for _, s := range n.stripes {
-		if n.uncovered, s.unordered.uncovered = max(n.uncovered, s.unordered.uncovered), 0; s.AwaitsRounds() {
+		if n.unacked, s.unordered.unacked = max(n.unacked, s.unordered.unacked), 0; s.AwaitsRounds() {
 			wait = expireEvery
 		}
 		hurried, s.unordered.hurried = hurried || s.unordered.hurried, false
 	}
-	if n.uncovered != 0 && !hurried && beat != 0 && beat == n.rounds.beat {
+	if n.unacked != 0 && !hurried && beat != 0 && beat == n.rounds.beat {
 		wait = sched.BeatEvery
-	} else if at := n.uncovered; at != 0 {
-		if n.uncovered = 0; !n.Oracle.EchoSuffices() {
-			n.Oracle.WantCover(at)
+	} else if at := n.unacked; at != 0 {
+		if n.unacked = 0; !n.Oracle.EchoSuffices() {
+			n.Oracle.WantQuorumAck(at)
 		}
 	}
 	if n.RoundPutOff = !hurried && left > 0 && n.Oracle.CanWait(left); n.RoundPutOff {

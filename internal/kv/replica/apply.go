@@ -5,7 +5,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
@@ -76,11 +75,13 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 	case c.Decision.GetClient() != 0 && c.Decision.Id.High == c.Decision.Client:
 		keepReceipt(r, c.Decision, keys.WritesKey(c.Writes, c.Decision.Anchor))
 	case c.Decision != nil:
-		r.applyDecision(c.Decision, decoded.Record)
+		r.decisions.add(r.records(), c.Decision.CloneVT())
 	case takes != nil:
-		r.locks.take(r.records(), takes)
-	case c.Lock != nil:
-		r.applyLock(c.Lock, decoded.Record)
+		r.locks.add(r.records(), takes, true)
+	case c.Lock != nil && decoded.Reused:
+		r.locks.add(r.records(), newLock(c.Lock.CloneVT()), true)
+	case c.Lock != nil: // which may be too large to copy
+		r.locks.add(r.records(), newLock(c.Lock), true)
 	case c.Resolve != nil:
 		r.applyResolve(c.Resolve)
 	case c.Deletion != nil:
@@ -106,34 +107,15 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 	}
 }
 
-// applyLock takes l over, unless it is the decoder's and comes with its record.
-func (r *Replica) applyLock(l *pb.Lock, record []byte) {
-	if record == nil {
-		r.locks.add(r.records(), l)
-	} else if !r.locks.carried.pack(r.records(), carriedLocks, concurrency.IDOf(l.Id), record) {
-		r.locks.add(r.records(), l.CloneVT())
-	}
-}
-
-func (r *Replica) applyDecision(d *pb.Decision, record []byte) {
-	switch t := &r.decisions; {
-	case record != nil && t.table.Find(d.Id) == nil && t.carried.pack(r.records(), carriedDecisions, concurrency.IDOf(d.Id), record):
-	case r.lead != nil && record == nil && len(d.Outcome.GetMembers()) > 0:
-		t.add(r.records(), d) // a group's is small, and soon goes
-	default:
-		t.add(r.records(), d.CloneVT())
-	}
-}
-
 func (r *Replica) applyResolve(res *pb.Resolve) {
 	if r.abandons(res) {
 		r.staged.drop(r.records(), stagedBy(res.Id))
 	}
-	l, record := r.locks.remove(r.records(), res.Id)
-	if record != nil {
-		l = &lock{Lock: r.env.scratch.decoder.Lock(record)}
+	l := r.lockTable().Find(res.Id)
+	if l == nil {
+		return
 	}
-	if l == nil || !l.CommitsBy(res.Outcome) {
+	if r.locks.drop(r.records(), l); !l.CommitsBy(res.Outcome) {
 		return
 	}
 	if r.lead != nil && l.Fence == nil {
@@ -143,14 +125,7 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 		r.commitFence(l, res.Outcome.At)
 		return
 	}
-	var sets []writeSet
-	if record == nil && intentOf(l).replayed == res.Outcome {
-		sets = intentOf(l).sets
-	} else {
-		defer r.env.scratch.replay.reset()
-		sets = r.env.scratch.replay.run(l.Lock, res.Outcome)
-	}
-	for _, s := range sets {
+	for _, s := range intentOf(l).writeSets(l.Lock, res.Outcome) {
 		r.write(s)
 	}
 	r.leaveReceipts(l, res.Outcome)

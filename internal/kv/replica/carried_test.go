@@ -9,7 +9,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // follow applies commands as a follower does: from their encoding, in one entry.
@@ -37,7 +36,7 @@ func (h *testHost) storedState(r *Replica) (s state, apart int) {
 	h.Fatal(h.env.Batch.Commit())
 	stored, err := h.engine.Records()
 	h.Fatal(err)
-	records, _ := cutIndexRecord(stored[r.desc.Id])
+	records, _ := cutChangeIndexRecord(stored[r.desc.Id])
 	for _, record := range records {
 		if strings.HasPrefix(record.Key, lockKey) || strings.HasPrefix(record.Key, decisionKey) {
 			apart++
@@ -52,7 +51,7 @@ func listLocksAndDecisions(s *state) (list []string) {
 	for _, l := range s.lockTable().All() {
 		list = append(list, fmt.Sprint("lock ", l.Id.Low))
 	}
-	for _, d := range s.decisions.unpacked().All() {
+	for _, d := range s.decisions.table.All() {
 		list = append(list, fmt.Sprint("decision ", d.Id.Low))
 	}
 	slices.Sort(list)
@@ -105,6 +104,24 @@ func TestEveryBatchLeavesJustTheLiveLocksAndDecisions(t *testing.T) {
 	}
 }
 
+// Release 0.5.0 carries decisions in the applied record too.
+func TestDecisionsThatWereCarriedGetRecords(t *testing.T) {
+	t.Parallel()
+	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
+	r := h.replicas[0]
+	old := r.applied.CloneVT()
+	for id := range uint64(2) {
+		old.Decisions = append(old.Decisions, &pb.Decision{Id: &pb.LockID{Low: id + 1}, Anchor: []byte("k"), Outcome: &pb.Outcome{At: 1}})
+	}
+	h.env.Batch.RewriteRecord(r.desc.Id, appliedKey, func([]byte) []byte { return encode(old) })
+	r.state, _ = h.storedState(r)
+	h.follow(r, &pb.Command{Forget: []*pb.LockID{{Low: 1}}})
+	stored, apart := h.storedState(r)
+	if got := listLocksAndDecisions(&stored); !slices.Equal(got, []string{"decision 2"}) || apart != 1 {
+		t.Errorf("the engine has %v, with %d records of their own", got, apart)
+	}
+}
+
 func TestTombstoneReplacesTheAppliedRecordOfItsBatch(t *testing.T) {
 	t.Parallel()
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
@@ -116,18 +133,5 @@ func TestTombstoneReplacesTheAppliedRecordOfItsBatch(t *testing.T) {
 	h.Fatal(err)
 	if by, _ := Tombstone(stored[r.desc.Id]); by == nil {
 		t.Errorf("the removed replica has left %q", stored[r.desc.Id])
-	}
-}
-
-func TestFollowerWaitsForAPackedLock(t *testing.T) {
-	t.Parallel()
-	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
-	r, id := h.replicas[0], &pb.LockID{Low: 2}
-	h.follow(r, &pb.Command{Lock: groupLock(1, "k", nil)}, &pb.Command{Decision: &pb.Decision{Id: id, Outcome: &pb.Outcome{At: 7}}})
-	if r.locks.carried.packed != 1 || r.decisions.carried.packed != 1 {
-		t.Fatal("the follower has decoded them")
-	}
-	if r.lockTable().Below(&concurrency.Guard{Request: &pb.Request{Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte("k")}}}}}, r.applied.Stamp) == nil || r.decisions.unpacked().Find(id) == nil {
-		t.Error("the follower has overlooked its lock or its decision")
 	}
 }

@@ -4,39 +4,38 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/commit"
-	"github.com/ebbkv/ebb/internal/kv/concurrency"
 )
 
 // decisionRecords is a range's decisions, with their stored form.
 type decisionRecords struct {
-	// table lacks those that are packed. Questions go through unpacked.
-	table   commit.Decisions
-	carried carriedSet
-}
-
-func (t *decisionRecords) len() int { return t.table.Len() + t.carried.packed }
-
-func (t *decisionRecords) unpacked() *commit.Decisions {
-	t.carried.unpack(t)
-	return &t.table
+	table commit.Decisions
+	// carried are those that came in the applied record, where release 0.5.0 puts some, until that is next saved.
+	carried []*pb.Decision
 }
 
 // add takes d over, so d must not point into a log entry, all of which it would keep in memory.
 func (t *decisionRecords) add(w recordWriter, d *pb.Decision) {
-	if t.unpacked().Find(d.Id) != nil {
-		t.drop(w, []*pb.LockID{d.Id})
-	}
+	t.table.Drop(d.Id)
 	t.table.Add(d)
-	w.mayCarry = w.mayCarry && d.Client == 0 // a receipt lasts
-	t.carried.set(w, carriedDecisions, concurrency.IDOf(d.Id), d)
+	w.set(keyOfAttempt(decisionKey, d.Id), d)
 }
 
 func (t *decisionRecords) drop(w recordWriter, ids []*pb.LockID) {
 	for _, id := range ids {
-		if t.carried.takePacked(concurrency.IDOf(id)) == nil && t.table.Drop(id) {
-			t.carried.delete(w, carriedDecisions, concurrency.IDOf(id))
+		if t.table.Drop(id) {
+			w.delete(keyOfAttempt(decisionKey, id))
 		}
 	}
+}
+
+// storeCarried gives records of their own to those that are left of them.
+func (t *decisionRecords) storeCarried(w recordWriter) {
+	for _, d := range t.carried {
+		if left := t.table.Find(d.Id); left != nil {
+			w.set(keyOfAttempt(decisionKey, d.Id), left.Decision)
+		}
+	}
+	t.carried = nil
 }
 
 func (t *decisionRecords) load(value []byte) error {
@@ -49,7 +48,7 @@ func (t *decisionRecords) load(value []byte) error {
 // split moves each decision with its anchor, which is where locks and retries will ask for it.
 func (t *decisionRecords) split(right *decisionRecords, toLeft, toRight recordWriter) {
 	var moved []*pb.LockID
-	for _, d := range t.unpacked().All() {
+	for _, d := range t.table.All() {
 		if keys.Contains(toRight.desc.Span, d.Anchor) {
 			right.add(toRight, d.Decision)
 			moved = append(moved, d.Id)

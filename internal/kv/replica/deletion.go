@@ -40,28 +40,30 @@ type deletions struct {
 }
 
 // unlist takes the keys that were found in deleted spans out of a lock, if they are many, and reports whether it did.
-// If one branch lacks its own already, the other loses them too.
-func (ds *deletions) unlist(l *pb.Lock, lacking bool) bool {
-	size := 0
+// If one branch lacks its own already, the other loses them too. Only a listed deletion keeps a counter's number, so such a lock keeps its keys.
+func (ds *deletions) unlist(l *pb.Lock, lacking bool) (bool, error) {
+	size, counter := 0, []byte(nil)
 	withoutFound := func(branch []*pb.Write) (kept []*pb.Write) {
 		spans := deletedSpans(branch)
 		if len(spans) == 0 {
 			return branch
 		}
 		for _, w := range branch {
-			if wasFound(w, spans) {
-				size += len(w.Key) + writeOverhead
-			} else {
+			if !wasFound(w, spans) {
 				kept = append(kept, w)
+			} else if size += len(w.Key) + writeOverhead; keys.Remembers(false, w.Value) {
+				counter = w.Key
 			}
 		}
 		return kept
 	}
 	then, otherwise := withoutFound(l.Txn.Then), withoutFound(l.Txn.Otherwise)
-	if lacking = lacking || size > ds.r.env.ListedBytes; lacking {
+	if lacking && counter != nil {
+		return false, eval.ErrUnlistedCounter(counter)
+	} else if lacking = lacking || size > ds.r.env.ListedBytes && counter == nil; lacking {
 		l.Txn.Then, l.Txn.Otherwise = then, otherwise
 	}
-	return lacking
+	return lacking, nil
 }
 
 func wasFound(w *pb.Write, deleted []*pb.Span) bool {

@@ -42,7 +42,7 @@ type Env struct {
 func (s *Shared) NewEnv(raft consensus.Env, host Host, batch *mvcc.Batch, latest *cache.Cache) *Env {
 	e := &Env{Env: raft, Shared: s, Host: host, Batch: batch, Cache: latest}
 	e.txns.Clock, e.txns.Recoverer = s.Clock, s.Coordinator
-	e.Order = s.Rounds.NewStripe(order.Needs{Env: &e.Env, Clock: s.Clock, Doubt: s.ErasureDoubt.Number, Refused: &e.Refused})
+	e.Order = s.Rounds.NewStripe(order.Needs{Env: &e.Env, Clock: s.Clock, Staleness: s.StaleErasures.Number, Refused: &e.Refused})
 	return e
 }
 
@@ -63,11 +63,11 @@ type Shared struct {
 	Rounds order.Node
 
 	// The store sets these, and replicas only read them.
-	Window   Window
-	Tokens   Tokens
-	Erasures keys.Erasures
-	// ErasureDoubt is settled only after Erasures has been brought up to date.
-	ErasureDoubt ErasureDoubt
+	Window        Window
+	RestartTokens RestartTokens
+	Erasures      keys.Erasures
+	// StaleErasures is settled only after Erasures has been brought up to date.
+	StaleErasures StaleErasures
 	// Gather asks leaders to keep their commands for a later turn, unless someone is waiting on them.
 	Gather bool
 	// Overloaded and Swamped say how far the engine is behind: see consensus.Group.Pressed.

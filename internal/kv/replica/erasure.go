@@ -45,7 +45,7 @@ type Eraser struct {
 	r *Replica
 	// seen is the node's list of erasures when the record was last found to have all of it.
 	seen *pb.ErasedKeys
-	// leaderApplied is the first index given to HearApplied in this life of the node, or 0.
+	// leaderApplied is the first index given to HearApplied in this incarnation of the node, or 0.
 	leaderApplied uint64
 }
 
@@ -100,7 +100,7 @@ func (er *Eraser) applyErasures(logged *pb.RangeErasures) {
 		er.r.env.Batch.Erase(span)
 	}
 	er.DropStagedValues(deleted)
-	if er.r.Changes.DropIndex(); er.r.lead != nil {
+	if er.r.Changes.DropChangeIndex(); er.r.lead != nil {
 		er.r.lead.cacheEpoch = er.r.env.newEpoch()
 	}
 	er.r.env.Host.Defer(func() { er.r.env.Unscrubbed = keys.Union(er.r.env.Unscrubbed, deleted) })

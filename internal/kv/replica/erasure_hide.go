@@ -125,6 +125,11 @@ func (er *Eraser) erasedSince(erased []*pb.Span, from int64) []*pb.Span {
 	return keys.Common(erased, keys.Union(lately, hiding))
 }
 
+// falsifies reports whether a condition says that keys are unchanged since before their erasure, which leaves no version to show it.
+func (er *Eraser) falsifies(c *pb.Condition) bool {
+	return er.hides() && c.Target == pb.Condition_UNCHANGED_SINCE && len(er.erasedSince(er.erasedAmong([]*pb.Span{keys.OfCondition(c)}), c.At)) > 0
+}
+
 // pageResponse names the erased keys as far as the page has got.
 func pageResponse(p *pb.Page, result *pb.PageResult, erased []*pb.Span) *pb.Response {
 	switch {

@@ -72,7 +72,7 @@ func newTestHost(t *testing.T, members ...*pb.Member) *testHost {
 	return h
 }
 
-// start begins a life of the node, with what the last one had applied and logged.
+// start begins an incarnation of the node, with what the last one had applied and logged.
 func (h *testHost) start() {
 	old := h.env
 	h.Fatal(old.Batch.Commit())
@@ -85,7 +85,7 @@ func (h *testHost) start() {
 		Random: func() uint64 { return 1 }, Send: func(*pb.RangeMessage) {}, AfterSync: func(f func()) { h.unsynced = append(h.unsynced, f) },
 		NodeState: &consensus.NodeState{}, Others: func() ([]uint32, bool) { return nil, false },
 	}, h, old.Batch, cache.New(1<<20))
-	h.env.Leases.SetCeiling(math.MaxInt64 / 2)
+	h.env.Leases.SetClockBound(math.MaxInt64 / 2)
 	records, err := h.engine.Records()
 	h.Fatal(err)
 	for _, id := range slices.Sorted(maps.Keys(records)) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -32,10 +31,10 @@ func (w recordWriter) setPieces(key string, value []byte) {
 	}
 }
 
-// deleteLaterPieces does no harm if the lock, which has size bytes, was stored whole.
-func (w recordWriter) deleteLaterPieces(id concurrency.LockID, size int) {
-	for i := 1; i*lockPieceBytes < size; i++ {
-		w.delete(pieceKey(carriedLocks.keyOf(id), i))
+// deletePieces does no harm if the lock, which has size bytes, was stored whole.
+func (w recordWriter) deletePieces(key string, size int) {
+	for i := 0; i*lockPieceBytes < size; i++ {
+		w.delete(pieceKey(key, i))
 	}
 }
 

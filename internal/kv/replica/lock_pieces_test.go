@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
@@ -22,14 +21,14 @@ func largeLock(id uint64) *pb.Lock {
 func TestLargeLockIsStoredInPieces(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	r := h.replicas[0]
-	r.locks.add(r.records(), largeLock(1))
-	r.locks.add(r.records(), largeLock(2))
+	r.locks.add(r.records(), newLock(largeLock(1)), true)
+	r.locks.add(r.records(), newLock(largeLock(2)), true)
 	loaded, apart := h.storedState(r)
 	if all := loaded.lockTable().All(); apart != 10 || len(all) != 2 || !equal(all[0], largeLock(1)) || !equal(all[1], largeLock(2)) {
 		t.Fatalf("%d records load as %d locks, or as other ones", apart, len(all))
 	}
-	r.locks.remove(r.records(), &pb.LockID{Low: 1})
-	loaded.locks.remove(loaded.writer(h.env.Batch), &pb.LockID{Low: 2}) // as after a restart
+	r.locks.drop(r.records(), r.lockTable().Find(&pb.LockID{Low: 1}))
+	loaded.locks.drop(loaded.writer(h.env.Batch), loaded.lockTable().Find(&pb.LockID{Low: 2})) // as after a restart
 	if _, apart = h.storedState(r); apart > 0 {
 		t.Errorf("%d records outlast their locks", apart)
 	}
@@ -39,12 +38,12 @@ func TestLargeLockIsStoredInPieces(t *testing.T) {
 func TestLargeLockOfAnEarlierReleaseLoadsWhole(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	r := h.replicas[0]
-	r.records().set(carriedLocks.keyOf(concurrency.LockID{Low: 1}), largeLock(1))
+	r.records().set(keyOfAttempt(lockKey, &pb.LockID{Low: 1}), largeLock(1))
 	loaded, _ := h.storedState(r)
 	if all := loaded.lockTable().All(); len(all) != 1 || !equal(all[0], largeLock(1)) {
 		t.Fatalf("it loads as %d locks, or as another one", len(all))
 	}
-	loaded.locks.remove(loaded.writer(h.env.Batch), &pb.LockID{Low: 1})
+	loaded.locks.drop(loaded.writer(h.env.Batch), loaded.lockTable().Find(&pb.LockID{Low: 1}))
 	if _, apart := h.storedState(r); apart > 0 {
 		t.Errorf("%d records outlast their lock", apart)
 	}
@@ -52,7 +51,7 @@ func TestLargeLockOfAnEarlierReleaseLoadsWhole(t *testing.T) {
 
 func TestSplitLeavesNoPieceOfTheWholeLock(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
-	h.replicas[0].locks.add(h.replicas[0].records(), largeLock(1))
+	h.replicas[0].locks.add(h.replicas[0].records(), newLock(largeLock(1)), true)
 	h.splitAt("m")
 	for i, half := range h.replicas {
 		if loaded, _ := h.storedState(half); loaded.locks.len() != 1 || !equal(loaded.lockTable().All()[0], half.lockTable().All()[0].Lock) {
@@ -63,7 +62,7 @@ func TestSplitLeavesNoPieceOfTheWholeLock(t *testing.T) {
 
 func TestSplitStoresALargeLockInPieces(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
-	h.replicas[0].locks.add(h.replicas[0].records(), largeLock(1))
+	h.replicas[0].locks.add(h.replicas[0].records(), newLock(largeLock(1)), true)
 	h.splitAt("m")
 	for i, half := range h.replicas {
 		if _, apart := h.storedState(half); apart != 3 {
@@ -75,11 +74,11 @@ func TestSplitStoresALargeLockInPieces(t *testing.T) {
 func TestLockThatLacksAPieceIsRefused(t *testing.T) {
 	h := newTestHost(t, &pb.Member{Node: 1, Since: 1})
 	r := h.replicas[0]
-	r.locks.add(r.records(), largeLock(1))
+	r.locks.add(r.records(), newLock(largeLock(1)), true)
 	h.Fatal(h.env.Batch.Commit())
 	stored, err := h.engine.Records()
 	h.Fatal(err)
-	lost := pieceKey(carriedLocks.keyOf(concurrency.LockID{Low: 1}), 2)
+	lost := pieceKey(keyOfAttempt(lockKey, &pb.LockID{Low: 1}), 2)
 	_, err = decodeState(slices.DeleteFunc(stored[r.desc.Id], func(rec mvcc.Record) bool { return rec.Key == lost }))
 	if err == nil || !strings.Contains(err.Error(), "lacks piece 2") {
 		t.Errorf("loading it gives %v", err)

@@ -16,7 +16,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 	r, never := h.replicas[0], int64(1<<60)
 	for i, spans := range [][]*pb.Span{between("a", "c"), between("k", "p"), between("x", "z")} {
 		id := uint64(1 + i)
-		r.locks.add(r.records(), &pb.Lock{Id: &pb.LockID{Low: id}, Spans: spans, Deadline: never})
+		r.locks.add(r.records(), newLock(&pb.Lock{Id: &pb.LockID{Low: id}, Spans: spans, Deadline: never}), true)
 		r.decisions.add(r.records(), &pb.Decision{Id: &pb.LockID{Low: id}, Anchor: spans[0].Start, KeepUntil: never})
 		r.markers.add(r.records(), &pb.Marker{Job: id, At: 5, Spans: spans})
 		r.staged.add(r.records(), &pb.Stage{Job: id, Spans: spans, Expires: never})
@@ -32,7 +32,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 	stored, err := h.engine.Records()
 	h.Fatal(err)
 	show := func(s *state) string {
-		return fmt.Sprint(s.lockTable().All(), s.decisions.unpacked().All(), s.markers, s.staged, s.fixes, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
+		return fmt.Sprint(s.lockTable().All(), s.decisions.table.All(), s.markers, s.staged, s.fixes, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
 	}
 	for i, half := range h.replicas {
 		records := stored[half.desc.Id]
@@ -40,7 +40,7 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 		if h.Fatal(err); show(&loaded) != show(&half.state) {
 			t.Errorf("half %d has %s in memory, and %s on disk", i, show(&half.state), show(&loaded))
 		}
-		counts := [...]int{half.locks.len(), len(half.markers), len(half.staged), len(half.fixes), len(half.freezes), len(half.pinned), half.decisions.len()}
+		counts := [...]int{half.locks.len(), len(half.markers), len(half.staged), len(half.fixes), len(half.freezes), len(half.pinned), half.decisions.table.Len()}
 		if counts != [...]int{2, 2, 2, 2, 2, 2, 2 - i} {
 			t.Errorf("half %d has %s", i, show(&half.state))
 		}

@@ -123,6 +123,8 @@ func (ls *lookups) evaluate(q *Request, t *pb.Txn) (v eval.Verdict, ok, answered
 	switch exclusive := l != nil || !few; {
 	case l != nil && !l.stale && l.err != nil:
 		return v, false, q.fail(ls.explain(t, l.err))
+	case l != nil && !l.stale && slices.ContainsFunc(t.Conditions, ls.r.Eraser.falsifies):
+		return eval.Verdict{Otherwise: l.verdict.Otherwise}, true, false
 	case l != nil && !l.stale:
 		return l.verdict, true, false
 	case exclusive && ls.r.lead.changedInFlight(&q.Guard):
@@ -145,7 +147,7 @@ func (ls *lookups) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
 		cached = q.Has
 	}
 	return ls.lookUpKeys(q, !few && hasSpans(t), cached, func(e *eval.Evaluator, l *lookup) {
-		e.Reader.Ration(eval.MaxSteps)
+		e.Reader.LimitSteps(eval.MaxSteps)
 		if e.Listable, e.Counters = listable, counters; onlyCreates(t) && counters.Count(t) == 0 {
 			e.Reader.ExpectAbsent()
 		}
@@ -157,7 +159,6 @@ func (ls *lookups) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
 // for which that holds, and they go in the cache.
 func (ls *lookups) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, read func(*eval.Evaluator, *lookup)) *lookup {
 	cache, epoch, ticket := ls.r.env.Cache, ls.r.lead.cacheEpoch, ls.r.env.Cache.Ticket()
-	fill := few != nil
 	return ls.lookUpOnly(q, few, bulk, func(reader *mvcc.Reader, l *lookup) func() {
 		type found struct {
 			key     []byte
@@ -167,7 +168,7 @@ func (ls *lookups) lookUpKeys(q *Request, bulk bool, few func(key []byte) bool, 
 		size := 0
 		e := eval.Evaluator{Reader: reader, Newest: func(key []byte) (*pb.Version, error) {
 			v, err := reader.Get(key, math.MaxInt64)
-			if size += len(v.GetValue()); fill && err == nil && size <= smallAnswer {
+			if size += len(v.GetValue()); few != nil && err == nil && size <= smallAnswer {
 				fills = append(fills, found{key, v})
 			}
 			return v, err

@@ -36,7 +36,7 @@ func (collectTask) run(c *MaintenanceStep, budget int) error {
 	if err != nil || c.resume != nil {
 		return err
 	}
-	return c.reader.CollectIndex(c.edits, c.at.upTo)
+	return c.reader.CollectChangeIndex(c.edits, c.at.upTo)
 }
 
 func (collectTask) end(c *MaintenanceStep) {

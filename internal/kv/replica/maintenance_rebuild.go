@@ -3,8 +3,8 @@ package replica
 // rebuildTask fills a gap in the index of changes from the stored versions.
 type rebuildTask struct{}
 
-// LacksIndex reports whether the replica has a gap in its index to fill. Until then, repairs may have to scan it.
-func (mt *Maintenance) LacksIndex() bool { return mt.r.Changes.mayRebuild() }
+// LacksChangeIndex reports whether the replica has a gap in its index to fill. Until then, repairs may have to scan it.
+func (mt *Maintenance) LacksChangeIndex() bool { return mt.r.Changes.mayRebuild() }
 
 func (rebuildTask) due(r *Replica) bool { return r.Changes.mayRebuild() }
 

@@ -121,14 +121,14 @@ func (mv *Mover) advanceAdd(m *move) {
 	switch member, leaver := mv.r.desc.Member(m.add), mv.r.desc.Member(m.remove); {
 	case member == nil:
 		if mv.r.group.Meet(m.add) {
-			learner := &pb.Member{Node: m.add, Since: mv.r.desc.Generation + 1, Learner: true, Born: mv.r.group.LifeOf(m.add)}
+			learner := &pb.Member{Node: m.add, Since: mv.r.desc.Generation + 1, Learner: true, Born: mv.r.group.IncarnationOf(m.add)}
 			mv.changeMember(raftpb.ConfChangeAddLearnerNode, learner)
 		}
 	case !member.Learner:
 		m.add = 0
 		mv.advanceMove()
 	case member.Born == 0, mv.r.group.Stuck() == m.add:
-		// It starts again as a new member. One that was demoted may hold a token that a later life has gone
+		// It starts again as a new member. One that was demoted may hold a token that a later incarnation has gone
 		// around, and one that has crashed beside a dead voter would wait for an operator.
 		mv.changeMember(raftpb.ConfChangeRemoveNode, member)
 	case !mv.r.group.Supported(m.add):
@@ -203,7 +203,7 @@ func (mv *Mover) logMembers(members []*pb.Member, swap *pb.Swap) []byte {
 	for p.proposed < len(p.inflight) {
 		mv.r.mustPropose(mv.r.group.Propose(p.nextEntry()))
 	}
-	desc := &pb.Range{Id: mv.r.desc.Id, Span: mv.r.desc.Span, Generation: mv.r.desc.Generation + 1, Members: mv.r.group.WithLives(members), Swap: swap}
+	desc := &pb.Range{Id: mv.r.desc.Id, Span: mv.r.desc.Span, Generation: mv.r.desc.Generation + 1, Members: mv.r.group.WithIncarnations(members), Swap: swap}
 	mv.r.lead.changing = true
 	mv.r.log(&pb.Command{Stamp: mv.r.env.Clock.Stamp(), Range: desc}, nil, nil)
 	mv.Prolong()

@@ -21,15 +21,15 @@ func (r *Replica) awaitClocks(q *Request) bool {
 	return r.order.BeforeStamp(&q.Wait, (*unstamped)(q), q.Deadline)
 }
 
-// awaitCover reports whether a request must wait for a new leader's first round. Reads and resolves go on without the oracle.
-func (q *Request) awaitCover() bool {
+// awaitQuorumAck reports whether a request must wait for a new leader's first round. Reads and resolves go on without the oracle.
+func (q *Request) awaitQuorumAck() bool {
 	t := q.Txn()
 	writes := len(t.GetThen())+len(t.GetOtherwise()) > 0 || q.Group() != nil || q.IsFence() || q.GetMend() != nil
 	return writes && q.by.order.BeforeWrite(&q.Wait, (*unstamped)(q), q.Deadline)
 }
 
 // allowRound lets a round confirm a current read of users' keys, unless a successor could show a change to them without
-// waiting for cover. That takes a command of this leader's, and one that is still gathering has reached no successor.
+// waiting for a quorum ack. That takes a command of this leader's, and one that is still gathering has reached no successor.
 func (q *Request) allowRound() {
 	r := q.by
 	if q.Meta || q.GetGet() == nil && q.GetPage().GetRows() == nil || r.lead.changing || !r.env.Window.Policy.Allows(pb.GateReadsByRound) {

@@ -76,7 +76,7 @@ func (p participating) LogInert(at int64, g *concurrency.Guard, response *pb.Res
 func (p participating) Logging(id *pb.LockID) bool { return p.lead.logging(id) }
 func (p participating) MayLog() bool               { return p.mayLog() }
 
-func (p participating) Decisions() *commit.Decisions { return p.decisions.unpacked() }
+func (p participating) Decisions() *commit.Decisions { return &p.decisions.table }
 
 func (p participating) Evaluate(g *concurrency.Guard, t *pb.Txn) (v eval.Verdict, ok, answered bool) {
 	return p.lead.lookups.evaluate(requestOf(g), t)
@@ -104,8 +104,9 @@ func (p participating) FitLock(g *concurrency.Guard, l *pb.Lock, v eval.Verdict)
 	if err := p.deletions.claimRoomToDelete(l.Id, v.Taken(!l.Failed), v.Otherwise); err != nil {
 		return err
 	}
-	requestOf(g).listed = !p.deletions.unlist(l, !v.Listed())
-	return nil
+	unlisted, err := p.deletions.unlist(l, !v.Listed())
+	requestOf(g).listed = !unlisted
+	return err
 }
 
 func (participating) Unlisted(l *lock) bool { return intentOf(l).unlisted }

@@ -175,9 +175,6 @@ func (r *Replica) logProposal(next proposal) {
 		q.fail(pb.Errorf(pb.Code_LIMIT, "the transaction's keys, with those in the spans that it deletes, are too many bytes for one range"))
 		return
 	}
-	if r.txns.Piggyback(c) {
-		size = c.SizeVT()
-	}
 	if len(p.inflight) == 0 {
 		r.env.Host.Republish(r)
 	}
@@ -201,7 +198,7 @@ func (r *Replica) logProposal(next proposal) {
 	p.inflight = append(p.inflight, next)
 	r.env.Stamped += int64(size)
 	if q != nil && !q.Meta && (q.GetTxn() != nil || q.GetCommit() != nil) {
-		r.env.Order.Cover(c.Stamp)
+		r.env.Order.WantQuorumAck(c.Stamp)
 	}
 	p.bytes += size
 	p.gathered += size

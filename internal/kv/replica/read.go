@@ -18,7 +18,12 @@ const (
 // been told of a write in flight. It does wait for locks: their transactions may have been acknowledged.
 func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
 	if l := r.lockTable().Below(&q.Guard, math.MaxInt64); l != nil {
-		return q.awaitLock(l)
+		if get := q.GetGet(); len(get.GetKeys()) != 1 || get.CountClaims || get.Claim != nil {
+			return q.awaitLock(l)
+		} else if !r.conflicts.Precedes(&q.Guard, l, q.Clock) {
+			return q.wait(l.Describe())
+		}
+		return r.read(q, l.Stamp, false)
 	}
 	at, ok := r.readTime(q, safe)
 	if !ok {

@@ -62,21 +62,13 @@ func (r *Replica) splitRecords(left, right *state) {
 type recordWriter struct {
 	batch *mvcc.Batch
 	desc  *pb.Range
-	// stamp is that of the last command applied.
-	stamp int64
-	// mayCarry says that new locks and decisions may go in the applied record. See carried.go.
-	mayCarry bool
 }
 
 func (s *state) writer(b *mvcc.Batch) recordWriter {
-	return recordWriter{batch: b, desc: s.desc, stamp: s.applied.Stamp}
+	return recordWriter{batch: b, desc: s.desc}
 }
 
-func (r *Replica) records() recordWriter {
-	w := r.writer(r.env.Batch)
-	w.mayCarry = true
-	return w
-}
+func (r *Replica) records() recordWriter { return r.writer(r.env.Batch) }
 
 func (w recordWriter) set(key string, m record) { w.batch.SetRecord(w.desc.Id, key, encode(m)) }
 func (w recordWriter) delete(key string)        { w.batch.DeleteRecord(w.desc.Id, key) }
@@ -98,6 +90,8 @@ func encodeInto(data []byte, m record) {
 		panic(fmt.Sprintf("replica: encoding a record of %d bytes gave %d: %v", len(data), n, err))
 	}
 }
+
+func keyOfAttempt(kind string, id *pb.LockID) string { return keyOf(kind, id.GetHigh(), id.GetLow()) }
 
 func keyOf(kind string, high, low uint64) string {
 	var b strings.Builder

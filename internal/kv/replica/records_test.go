@@ -25,7 +25,7 @@ func TestRetriesFindTheirReceiptsAmongAMillion(t *testing.T) {
 		r.decisions.table.Add(commit.ReceiptOf(txn(i), []byte("k"), &pb.Outcome{At: int64(i)}))
 	}
 	// Whatever walks the table, or looks into a receipt that no retry asks for, now meets a nil pointer.
-	others := r.decisions.unpacked().All()[:receipts-retries]
+	others := r.decisions.table.All()[:receipts-retries]
 	for i, d := range others {
 		d.Decision, others[i] = nil, nil
 	}

@@ -86,7 +86,7 @@ var ErrMisfit = errors.New("the Raft log does not follow on from the stored data
 
 // Load makes a replica from its records, and starts it.
 func Load(env *Env, records []mvcc.Record) (*Replica, error) {
-	records, index := cutIndexRecord(records)
+	records, index := cutChangeIndexRecord(records)
 	s, err := decodeState(records)
 	if err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 	if s.dividingWith != nil {
 		env.divisions.add(&division{left: s.desc, right: s.dividingWith, stored: true})
 	}
-	changes, err := s.openIndex(index)
+	changes, err := s.openChangeIndex(index)
 	if err != nil {
 		return nil, err
 	}
@@ -106,9 +106,9 @@ func start(env *Env, s state, index changes) (*Replica, error) {
 	r.Mover.r, r.Maintenance.r, r.Changes.r, r.Eraser.r, r.Closing.r, r.deletions.r = r, r, r, r, r, r
 	r.Changes.reset(index)
 	me := s.desc.Member(env.Node)
-	token, misfit := env.Tokens.take(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)
+	token, misfit := env.RestartTokens.take(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)
 	if misfit {
-		token = consensus.Token{}
+		token = consensus.RestartToken{}
 	}
 	r.group = consensus.New(&env.Env, owner{r}, me, token)
 	r.conflicts = concurrency.NewManager(sequenced{r})
@@ -149,10 +149,10 @@ func (r *Replica) Stop() {
 // Restore restarts a stopped replica on the records of a snapshot.
 func (r *Replica) Restore(records []mvcc.Record) (err error) {
 	r.LastCopy, r.Eraser.seen = false, nil
-	records, record := cutIndexRecord(records)
+	records, record := cutChangeIndexRecord(records)
 	if r.state, err = decodeState(records); err == nil {
 		var index changes
-		index, err = r.openIndex(record)
+		index, err = r.openChangeIndex(record)
 		r.Changes.reset(index)
 	}
 	if err == nil {
@@ -206,7 +206,7 @@ func (r *Replica) Reader() (*mvcc.Reader, error) { return r.env.Host.Reader(r.vi
 
 func (r *Replica) view() mvcc.View {
 	return mvcc.View{
-		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, Index: r.Changes.indexView(),
+		Range: r.desc.Id, Space: Space(r.desc.Id), Span: r.desc.Span, ChangeIndex: r.Changes.indexView(),
 		Markers: r.markers, Staged: r.staged, Fixes: r.fixes, Threshold: r.applied.Threshold, Pinned: r.pinned, Rewound: r.applied.Rewound,
 		Dividing: r.env.Dividing(r.desc.Id), ReceiptsFrom: r.receiptsFrom(),
 	}

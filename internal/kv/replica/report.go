@@ -53,7 +53,7 @@ func (r *Replica) Census() Census {
 		return Census{}
 	}
 	c := Census{Bytes: r.applied.Bytes, Load: r.load.rate, Markers: uint32(r.Markers()), Locks: uint32(r.locks.len())}
-	c.Decisions = uint32(r.decisions.len() - r.decisions.table.Receipts())
+	c.Decisions = uint32(r.decisions.table.Len() - r.decisions.table.Receipts())
 	if r.applied.Collected < r.applied.Threshold {
 		c.Uncollected++
 	}

@@ -10,26 +10,26 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
-// Tokens is the record of the node's last clean stop, or its run record, by range. The zero value has none.
-type Tokens struct {
+// RestartTokens is the record of the node's last clean stop, or its run record, by range. The zero value has none.
+type RestartTokens struct {
 	stop *pb.CleanStop
 	byID map[uint64]*pb.StoppedReplica
 }
 
-// NewTokens indexes a record.
-func NewTokens(stop *pb.CleanStop) Tokens {
-	t := Tokens{stop, map[uint64]*pb.StoppedReplica{}}
+// NewRestartTokens indexes a record.
+func NewRestartTokens(stop *pb.CleanStop) RestartTokens {
+	t := RestartTokens{stop, map[uint64]*pb.StoppedReplica{}}
 	for _, r := range stop.Replicas {
 		t.byID[r.Range] = r
 	}
 	return t
 }
 
-// KeeperLife returns the id as a timekeeper of the life that left the tokens, or 0.
-func (t Tokens) KeeperLife() uint64 { return t.stop.GetKeeperLife() }
+// KeeperIncarnation returns the id as a timekeeper of the incarnation that left the tokens, or 0.
+func (t RestartTokens) KeeperIncarnation() uint64 { return t.stop.GetKeeperIncarnation() }
 
 // Holders returns the nodes that might vouch for some replica.
-func (t Tokens) Holders() (nodes []uint32) {
+func (t RestartTokens) Holders() (nodes []uint32) {
 	for _, r := range t.stop.GetReplicas() {
 		for _, holder := range holdersOf(r) {
 			nodes = append(nodes, consensus.NodeOf(holder))
@@ -46,10 +46,10 @@ func holdersOf(r *pb.StoppedReplica) []uint64 {
 }
 
 // of returns the token of a member. A half that the record does not list has the holder of its keys, but only
-// if its split names the life that stopped. A later life could have had it by birth, and never met the holder.
-func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
+// if its split names the incarnation that stopped. A later incarnation could have had it by birth, and never met the holder.
+func (t RestartTokens) of(desc *pb.Range, me *pb.Member) consensus.RestartToken {
 	stopped := t.byID[desc.Id]
-	if stopped == nil && t.stop != nil && me.Born == t.stop.Life && desc.Id != pb.MetaRange {
+	if stopped == nil && t.stop != nil && me.Born == t.stop.Incarnation && desc.Id != pb.MetaRange {
 		for _, whole := range t.stop.Replicas {
 			if whole.Range != pb.MetaRange && whole.Member != 0 && keys.Overlap(whole.Span, desc.Span) {
 				stopped = whole
@@ -57,34 +57,34 @@ func (t Tokens) of(desc *pb.Range, me *pb.Member) consensus.Token {
 		}
 	}
 	if stopped.GetMember() != consensus.ID(me) {
-		return consensus.Token{}
+		return consensus.RestartToken{}
 	}
-	return consensus.Token{Life: t.stop.Life, Turn: t.stop.Turn, Holders: holdersOf(stopped)}
+	return consensus.RestartToken{Incarnation: t.stop.Incarnation, Turn: t.stop.Turn, Holders: holdersOf(stopped)}
 }
 
 // take is of for a replica that is starting, and leaves no token for a later one of that range.
-// A token stands for the log as the last life left it, and starting may replace or empty that log.
-func (t Tokens) take(desc *pb.Range, me *pb.Member) consensus.Token {
+// A token stands for the log as the last incarnation left it, and starting may replace or empty that log.
+func (t RestartTokens) take(desc *pb.Range, me *pb.Member) consensus.RestartToken {
 	token := t.of(desc, me)
 	t.Void(desc.Id)
 	return token
 }
 
 // Void leaves no token for a range. It must come before anything that may drop the range's log.
-func (t Tokens) Void(rangeID uint64) {
+func (t RestartTokens) Void(rangeID uint64) {
 	if t.stop != nil {
 		t.byID[rangeID] = &pb.StoppedReplica{Range: rangeID}
 	}
 }
 
-// Recall makes the replica start over as after a restart of the node, with its token if it has one.
-func (r *Replica) Recall() {
+// Resync makes the replica start over as after a restart of the node, with its token if it has one.
+func (r *Replica) Resync() {
 	running := !r.stopped
 	if running {
 		r.Stop()
 	}
 	r.Closing.published = 0 // it may have been closed over writes that a revert has taken back
-	r.group.Recall(r.env.Tokens.of(r.desc, r.desc.Member(r.env.Node)))
+	r.group.Resync(r.env.RestartTokens.of(r.desc, r.desc.Member(r.env.Node)))
 	if running {
 		r.Resume()
 	}
@@ -122,12 +122,12 @@ func (r *Replica) Has(then *pb.StoppedReplica) bool {
 		(term > then.LogTerm || term == then.LogTerm && index >= then.LogIndex)
 }
 
-// bornNow returns the members of a new half, each with its node's life. A learner that may not be promoted stays so.
+// bornNow returns the members of a new half, each with its node's incarnation. A learner that may not be promoted stays so.
 func (r *Replica) bornNow() []*pb.Member {
 	members := slices.Clone(r.desc.Members)
 	for i, m := range members {
 		if !m.Learner || m.Born != 0 {
-			members[i] = &pb.Member{Node: m.Node, Since: m.Since, Learner: m.Learner, Born: r.group.LifeOf(m.Node)}
+			members[i] = &pb.Member{Node: m.Node, Since: m.Since, Learner: m.Learner, Born: r.group.IncarnationOf(m.Node)}
 		}
 	}
 	return members

@@ -22,7 +22,7 @@ func TestResumedReplicaKeepsTheEntriesThatAreNotFlushed(t *testing.T) {
 	r.Stop()
 	r.Resume()
 	for i := range int64(200) {
-		h.env.Log.SetCeiling(i)
+		h.env.Log.SetClockBound(i)
 		h.syncLog()
 	}
 	h.Fatal(h.env.Log.Reclaim(0))

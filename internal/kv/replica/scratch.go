@@ -8,7 +8,6 @@ import (
 type scratch struct {
 	decoder pb.EntryDecoder
 	landed  []proposal
-	replay  replay
 }
 
 // emptied returns a list's room, which no longer keeps its elements alive.

@@ -246,7 +246,7 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "elect":
 		s.elect()
 	case "lease": // BOUND
-		s.env.Leases.SetCeiling(l.Number())
+		s.env.Leases.SetClockBound(l.Number())
 	case "version": // of the cluster
 		s.env.Window.Policy.Settings.Version = uint32(l.Number())
 	case "no-cache":
@@ -286,13 +286,13 @@ func (s *script) event(name string, l *kvtest.Line) {
 	case "format-1-lock": // ID SPAN KEY VALUE, as release 0.1.0 stored it
 		lock := &pb.Lock{Id: &pb.LockID{Low: uint64(l.Number())}, Spans: []*pb.Span{l.Span()}, Stamp: s.env.Clock.Stamp(), Deadline: math.MaxInt64}
 		lock.Txn = &pb.Txn{Client: 1, Sequence: 1, Then: []*pb.Write{{Key: l.Key(), Value: l.Key()}}}
-		first.locks.add(first.writer(s.env.Batch), lock)
+		first.locks.add(first.writer(s.env.Batch), newLock(lock), false)
 	case "stored": // KEY...
 		for l.More() {
 			s.showStored(l.Key())
 		}
 	case "decisions":
-		s.printf("decisions=%d", first.decisions.len())
+		s.printf("decisions=%d", first.decisions.table.Len())
 	case "staged":
 		for _, r := range s.replicas {
 			s.printf("range %d has %d pieces and %d markers", r.desc.Id, len(r.staged), len(r.markers))

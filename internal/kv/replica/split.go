@@ -62,7 +62,7 @@ func (r *Replica) applySplit(c *pb.Command) {
 		WriteTombstone(b, right.desc, by)
 		return
 	}
-	leading, index := r.group.Leading(), r.Changes.splitIndex(right.desc)
+	leading, index := r.group.Leading(), r.Changes.splitChangeIndex(right.desc)
 	r.env.Host.Defer(func() { r.env.startHalf(right, index, leading) })
 }
 

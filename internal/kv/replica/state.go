@@ -114,16 +114,17 @@ func (s *state) loadRecord(prefix string, value []byte) error {
 	return fmt.Errorf("its kind is unknown: %w", pb.ErrUnknown)
 }
 
-// saveApplied stores the applied record, with the locks and decisions that it carries.
+// saveApplied stores the applied record, with the locks that it carries.
 func (s *state) saveApplied(b *mvcc.Batch) {
-	s.locks.carried.shed(s.writer(b), carriedLocks, &s.locks)
-	s.decisions.carried.shed(s.writer(b), carriedDecisions, &s.decisions)
+	s.decisions.storeCarried(s.writer(b))
+	s.applied.Locks = s.locks.stillCarried(s.writer(b), s.applied.Stamp)
 	b.RewriteRecord(s.desc.Id, appliedKey, func(value []byte) []byte {
 		size := s.applied.SizeVT()
 		value = slices.Grow(value, size)[:size]
 		encodeInto(value, s.applied)
-		return append(append(value, s.locks.carried.fields...), s.decisions.carried.fields...)
+		return value
 	})
+	s.applied.Locks = nil
 }
 
 func (s *state) setRange(b *mvcc.Batch, desc *pb.Range) {

@@ -150,7 +150,7 @@ func (r *Replica) Drop() { r.env.Registry.Remove(r, r.Epitaph()) }
 // It deletes the data that none of them takes. All that is in one batch.
 func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) error {
 	b, unclaimed := r.env.Batch, []*pb.Span{r.desc.Span}
-	records, _ = cutIndexRecord(records)
+	records, _ = cutChangeIndexRecord(records)
 	for _, part := range heirs {
 		whole, err := decodeState(records) // dividing uses it up
 		if err != nil {

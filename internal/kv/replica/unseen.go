@@ -59,7 +59,7 @@ func (r *Replica) readerOf(wanted func(key []byte) bool) (*mvcc.Reader, error) {
 		return r.Reader()
 	}
 	view := r.view()
-	view.Index = mvcc.Index{}
+	view.ChangeIndex = mvcc.ChangeIndex{}
 	return r.env.Host.ReaderWithoutWrites(view)
 }
 

@@ -41,6 +41,7 @@ type fake struct {
 	meta     *pb.Route
 	metaDown bool
 	lastID   uint64
+	version  uint32
 	// strangers has the cluster of each address that belongs to another.
 	strangers map[string]uint64
 
@@ -73,7 +74,7 @@ func run(t *testing.T, seed uint64, ranges int, test func(f *fake)) uint64 {
 	f := &fake{
 		T: t, w: world.New(seed), ctx: context.Background(), down: map[uint32]bool{}, versions: map[string][]*pb.Version{},
 		applied: map[[2]uint64]int64{}, pins: map[string]*pb.Pin{}, retention: 24 * time.Hour, pageRows: 4, lastID: pb.MetaRange,
-		latency: time.Millisecond,
+		latency: time.Millisecond, version: pb.Version6,
 	}
 	f.rt = f.w.NewProcess(&world.Clock{})
 	for n := range uint32(6) {
@@ -234,7 +235,10 @@ func (f *fake) Send(address string, req *pb.Request, done func(*pb.Response)) {
 	f.rt.After(f.w.Between(f.latency/10, f.latency), func() {
 		f.delivered = append(f.delivered, req)
 		resp := f.serve(uint32(i+1), req)
-		resp.Clock, resp.Date, resp.Silent = f.now(), f.now(), f.silent
+		resp.Clock, resp.Date, resp.Silent, resp.ClusterVersion = f.now(), f.now(), f.silent, f.version
+		resp.LeadsAnother = len(req.GetFindLeader().GetOthers()) > 0 && slices.ContainsFunc(f.routes, func(r *pb.Route) bool {
+			return r.Leader == uint32(i+1) && slices.Contains(req.GetFindLeader().Others, r.Range.Id)
+		})
 		delay := f.w.Between(f.latency/10, f.latency)
 		if delay += f.slow[uint32(i+1)]; f.lose != nil && f.lose(req, resp) {
 			resp, delay = refuse(pb.Code_INTERRUPTED), min(400*time.Millisecond, time.Duration(req.TimeoutMs)*time.Millisecond)

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -40,6 +42,9 @@ func (c *call) judge(from target, e *pb.Error) step {
 		return elsewhere
 	case pb.Code_INTERRUPTED, pb.Code_UNKNOWN_OUTCOME, pb.Code_UNAVAILABLE:
 		c.timeouts++
+		if c.seg.Known() && c.seg.Leader() == from.node && !e.Settled && !errors.Is(c.ctx.Err(), context.Canceled) {
+			c.seg.trouble().doubted.Store(from.node)
+		}
 		c.stales = 0 // each node refuses the first date that it sees, so only a run of refusals says that the call is too old
 		if e.Code != pb.Code_UNAVAILABLE && c.effect != kinds.NoEffect {
 			c.doubts, c.doubt = c.doubts+1, cause{from, e}

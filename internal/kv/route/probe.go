@@ -4,8 +4,10 @@ import (
 	"container/list"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -23,6 +25,9 @@ const (
 	// Each of thousands of clients may have a probe for each range that is down. So one that has outlasted failoverOver also rests,
 	// for an eighth of the excess, or for restRounds times as long as its last round took, and for at most longestRest.
 	failoverOver, longestRest, restRounds = time.Second, 2 * time.Second, 4
+	// Calls with short deadlines have only young probes, so failoverRounds of those count as a failover too.
+	// Turns in an outage slow down until they are turnEvery apart. That is too rare to count towards a lookup, which comes every lookUpEvery.
+	failoverRounds, turnEvery, lookUpEvery = 40, time.Second, 30 * time.Second
 	// suspicion is how long a dead leader's followers take to miss it. From then on they keep a probe until they have another.
 	suspicion = 130 * time.Millisecond
 )
@@ -124,15 +129,77 @@ func (c *call) pauseProbe(s *search, seg segment) {
 	}
 	round := c.r.rt.Mono() - max(s.roundBegan, s.probe.began)
 	c.backOff(min(max(probePause, time.Duration(c.r.probes.Load())*probeShare), maxPause))
-	if excess := c.r.rt.Mono() - s.probe.began - failoverOver; excess > 0 && c.r.cfg.Client {
+	excess := c.r.rt.Mono() - s.probe.began - failoverOver
+	if excess > 0 && c.r.cfg.Client {
 		sched.Sleep(c.ctx, c.r.rt, sched.Jitter(c.r.rt, min(max(excess/8, min(restRounds*round, 2*excess)), longestRest)))
+	}
+	c.nameOthers(nil)
+	if t := s.trouble; s.housed && c.r.cfg.Client && c.r.probes.Load() > 1 && (excess > 0 || t.failures.Load() > failoverRounds || t.outage.Load() != nil) {
+		c.awaitTurn(s, seg)
 	}
 	s.roundBegan = c.r.rt.Mono()
 }
 
+// outage is a lack of leaders that has outlasted a failover. Ranges with the same replicas lose and regain their majority together.
+// So a client's probes of them take turns, and together send what one would. Each turn asks about them all.
+// A leader for any of them ends it, which wakes them all.
+type outage struct {
+	began time.Duration
+	turn  sched.Signal
+	ctx   context.Context
+	end   context.CancelFunc
+	// ranges has the ids of those that have waited in it. It only grows, under mu.
+	mu     sync.Mutex
+	ranges []uint64
+}
+
+// nameOthers sets the other ranges that a probe's next round asks about. A node may still hold the last message, so it makes another.
+func (c *call) nameOthers(ranges []uint64) {
+	c.req.Op = &pb.Request_FindLeader{FindLeader: &pb.FindLeader{Key: c.req.GetFindLeader().Key, Others: ranges}}
+}
+
+func (c *call) awaitTurn(s *search, seg segment) {
+	var replicas uint32 // a hash of their nodes, in any order
+	for _, m := range seg.members() {
+		replicas += (m.Node * 0x9e3779b9) ^ (m.Node * 0x9e3779b9 >> 15)
+	}
+	known, _ := c.r.outages.Load(replicas)
+	o, _ := known.(*outage)
+	if o == nil || o.ctx.Err() != nil { // a race costs only a second line of probes
+		o = &outage{began: c.r.rt.Mono(), turn: c.r.rt.NewSignal()}
+		o.ctx, o.end = c.r.rt.WithCancel(context.Background())
+		o.turn.Notify()
+		c.r.outages.Store(replicas, o)
+	}
+	if s.trouble.outage.Swap(o) != o {
+		o.mu.Lock()
+		o.ranges = append(o.ranges, seg.ID())
+		o.mu.Unlock()
+	}
+	period := int64(c.r.rt.Mono()/lookUpEvery) + 1
+	if last := s.trouble.period.Swap(period); last != 0 && last != period {
+		c.suspect(s, seg, leaderlessRounds)
+	}
+	if !o.turn.Wait(c.ctx, sched.Forever) {
+		return
+	}
+	// The pause counts from the probe's last round. One that has waited long asks at once, for it is the next to run out of time.
+	rt := c.r.rt
+	pause := min(max((rt.Mono()-o.began)/2, probePause), turnEvery)
+	rt.Go(func() {
+		sched.Sleep(o.ctx, rt, pause)
+		o.turn.Notify()
+	})
+	if sched.Sleep(o.ctx, rt, max(s.roundBegan, s.probe.began)+pause-rt.Mono()) && pb.GateOtherRanges.OpenAt(s.version) {
+		o.mu.Lock()
+		c.nameOthers(o.ranges[:min(len(o.ranges), kinds.MostOthers)])
+		o.mu.Unlock()
+	}
+}
+
 // endProbe wakes the calls that wait for a probe, unless it has ended already.
 func (t *trouble) endProbe(p *probe, refusal *pb.Error) {
-	if p == nil {
+	if t.doubted.Store(0); p == nil {
 		return
 	}
 	t.mu.Lock()
@@ -153,6 +220,13 @@ func (t *trouble) endProbe(p *probe, refusal *pb.Error) {
 // wakeAll ends the probes of some segments, for there is news of their routes.
 func wakeAll(troubles []*trouble) {
 	for _, t := range troubles {
+		t.endOutage()
 		t.endProbe(t.probe.Load(), nil)
+	}
+}
+
+func (t *trouble) endOutage() {
+	if o := t.outage.Swap(nil); o != nil {
+		o.end()
 	}
 }

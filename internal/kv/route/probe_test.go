@@ -1,13 +1,11 @@
 package route
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func TestAProbeSlowsDownInALongOutage(t *testing.T) {
@@ -53,7 +51,6 @@ func TestProbeThatAReplicaKeptDoesNotMakeAClientRest(t *testing.T) {
 }
 
 func TestProbesAreRationedInALongOutage(t *testing.T) {
-	var verdict error
 	runSpreadOut(t, func(s *spreadOut) {
 		s.growTo(40)
 		s.load(10, 3*time.Second)
@@ -85,9 +82,132 @@ func TestProbesAreRationedInALongOutage(t *testing.T) {
 		}
 		calls.Wait()
 		s.require(s.w.Now() < healed+1200*time.Millisecond, "the last call ended %v after the elections", s.w.Now()-healed)
-		if probes >= 15 {
-			verdict = fmt.Errorf("%d probes were sent in 3 s", probes)
-		}
+		s.require(probes < 15, "%d probes were sent in 3 s", probes)
 	})
-	knownbug.Shows(t, "probes were sent", verdict)
+}
+
+// loseLeaders leaves so many ranges on nodes 1 to 3 without a leader, and has a caller get a key of each until it succeeds.
+func (s *spreadOut) loseLeaders(ranges int, timeout time.Duration) (calls *sched.Group) {
+	for i := range ranges {
+		s.move(key(10*i), 1, 2, 3)
+		s.succeeds(s.get(s.ctx, key(10*i)))
+		s.elect(key(10*i), 0)
+	}
+	calls = sched.NewGroup(s.rt)
+	for i := range ranges {
+		calls.Go(func() {
+			for s.get(s.within(timeout), key(10*i)) != nil {
+			}
+		})
+	}
+	return calls
+}
+
+func TestCallsThatTimeOutInAnOutageCostOneRoundEach(t *testing.T) {
+	for _, timeout := range []time.Duration{300 * time.Millisecond, 2 * time.Second, 10 * time.Second} {
+		runSpreadOut(t, func(s *spreadOut) {
+			const ranges, watched = 100, 20 * time.Second
+			calls := s.loseLeaders(ranges, timeout)
+			s.rt.Sleep(5 * time.Second)
+			s.delivered = nil
+			s.rt.Sleep(watched)
+			rounds := ranges*(watched/timeout+1) + watched/turnEvery
+			s.require(len(s.delivered) <= 3*int(rounds), "calls of %v sent %d requests", timeout, len(s.delivered))
+			for i := range ranges {
+				s.elect(key(10*i), 2)
+			}
+			calls.Wait()
+		})
+	}
+}
+
+func TestOutageHoldsUpNoRangeOfOtherReplicas(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		const ranges = 100
+		other := key(10 * ranges)
+		s.move(other, 1, 2, 4)
+		s.succeeds(s.get(s.ctx, other))
+		calls := s.loseLeaders(ranges, 10*time.Second)
+		s.rt.Sleep(3 * time.Second)
+		s.elect(other, 0)
+		s.rt.After(2*time.Second, func() { s.elect(other, 2) })
+		s.succeeds(s.get(s.within(3*time.Second), other))
+		for i := range ranges {
+			s.elect(key(10*i), 2)
+		}
+		calls.Wait()
+	})
+}
+
+// The old replicas are cut off from the cluster, and go on saying that they hold the ranges.
+func TestRangesThatMoveDuringAnOutageAreFound(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		const ranges = 100
+		calls := s.loseLeaders(ranges, time.Hour)
+		s.rt.Sleep(3 * time.Second)
+		s.before = func(node uint32, req *pb.Request) *pb.Response {
+			if node > 3 || req.GetLookup() != nil {
+				return nil
+			}
+			return refuse(pb.Code_NOT_LEADER)
+		}
+		moved := s.w.Now()
+		for i := range ranges {
+			s.move(key(10*i), 4, 5, 6)
+		}
+		calls.Wait()
+		s.require(s.w.Now()-moved < 45*time.Second, "that took %v", s.w.Now()-moved)
+	})
+}
+
+// returnInTurn ends a long outage of 100 ranges. So many regain their leaders together, and then the others one by one.
+// It returns the longest that a patient call went on waiting after its range's election.
+func (s *spreadOut) returnInTurn(together int, apart time.Duration) (latest time.Duration) {
+	const ranges = 100
+	elected, calls := make([]time.Duration, ranges), sched.NewGroup(s.rt)
+	for i := range ranges {
+		s.move(key(10*i), 1, 2, 3)
+		s.succeeds(s.get(s.ctx, key(10*i)))
+		s.elect(key(10*i), 0)
+	}
+	for i := range ranges {
+		calls.Go(func() {
+			s.succeeds(s.get(s.within(time.Hour), key(10*i)))
+			latest = max(latest, s.w.Now()-elected[i])
+		})
+	}
+	s.rt.Sleep(20 * time.Second)
+	for n, i := range s.w.Rand.Perm(ranges) {
+		s.elect(key(10*i), 2)
+		if elected[i] = s.w.Now(); n+1 >= together {
+			s.rt.Sleep(apart)
+		}
+	}
+	calls.Wait()
+	return latest
+}
+
+func TestLastRangesToReturnAreFoundPromptly(t *testing.T) {
+	for _, apart := range []time.Duration{100 * time.Millisecond, 500 * time.Millisecond, 2 * time.Second} {
+		runSpreadOut(t, func(s *spreadOut) {
+			late := s.returnInTurn(50, apart)
+			s.require(late < 4*time.Second, "with elections %v apart, a leader was found %v late", apart, late)
+		})
+	}
+}
+
+func TestRangeThatReturnsAloneIsFoundPromptly(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		late := s.returnInTurn(1, 20*time.Second)
+		s.require(late < 4*time.Second, "a leader was found %v late", late)
+	})
+}
+
+func TestProbesNameNoOtherRangesToAnOlderCluster(t *testing.T) {
+	runSpreadOut(t, func(s *spreadOut) {
+		s.version = pb.Version5
+		late := s.returnInTurn(100, 0)
+		naming := count(s.fake, func(req *pb.Request) bool { return len(req.GetFindLeader().GetOthers()) > 0 })
+		s.require(naming == 0 && late < 4*time.Second, "%d probes named others, and a leader was found %v late", naming, late)
+	})
 }

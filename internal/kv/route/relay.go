@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -149,7 +150,10 @@ func (r *Router) relays(node uint32, known []target, peers []*pb.Member) (relays
 		return !useless
 	}
 	if favourite := r.favourite.Load(); favourite != nil {
-		known = append(slices.Clip(known), *favourite)
+		// If it answers only through a relay, that may be the one node in reach.
+		if known = append(slices.Clip(known), *favourite); favourite.node != 0 {
+			known = append(known, *cmp.Or(r.link(favourite.node).via.Load(), favourite))
+		}
 	}
 	for _, via := range known {
 		add(via)

@@ -67,6 +67,19 @@ func TestARelayThatDiesIsReplaced(t *testing.T) {
 	}
 }
 
+// The node that last answered is the likeliest relay, unless it has answered through one.
+func TestTheFavouritesRelayIsAskedAboutOtherNodes(t *testing.T) {
+	for seed := range uint64(20) {
+		run(t, seed, 1, func(f *fake) {
+			f.succeeds(f.get(f.ctx, key(0)))
+			f.cut = map[uint32]bool{1: true, 2: true, 3: true, 5: true, 6: true}
+			f.r.link(5).via.Store(&target{node: 4})
+			f.r.favourite.Store(&target{node: 5})
+			f.require(f.r.Reaches(f.ctx, 6), "node 4 was not asked, though the favourite answers through it")
+		})
+	}
+}
+
 func TestARequestToOneNodeGoesDirectlyOnceItsRelayHasDied(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		greet := func() {

@@ -27,7 +27,7 @@ const (
 // a bit for each try, until the try is too old to be accepted.
 type replays struct {
 	mu sync.Mutex
-	// floor is above the date of every try that an earlier life of the node can have served.
+	// floor is above the date of every try that an earlier incarnation of the node can have served.
 	floor int64
 	// periods holds the tries by their dates, so that a period's are forgotten at no cost.
 	periods map[int64]map[serialBlock]uint64
@@ -68,8 +68,8 @@ func (r *Router) Admit(req *pb.Request) error {
 	return r.replays.admit(req, r.Present(), known)
 }
 
-// needsFloor reports whether only its date shows that a try was not sent to an earlier life. A leader refuses
-// the transactions that were sent before it began to lead, which says nothing of a relay's life. Trust names the life that it is for.
+// needsFloor reports whether only its date shows that a try was not sent to an earlier incarnation. A leader refuses
+// the transactions that were sent before it began to lead, which says nothing of a relay's incarnation. Trust names the incarnation that it is for.
 func needsFloor(req *pb.Request) bool {
 	return (req.GetTxn() == nil || req.Relay) && req.GetTrust() == nil
 }

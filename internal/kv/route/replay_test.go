@@ -27,7 +27,7 @@ func TestEachTryIsAdmittedOnce(t *testing.T) {
 		{tryOf(1, 6, epoch), epoch, nil},
 		{tryOf(2, 70, epoch), epoch, nil},
 		{tryOf(1, 70, epoch), epoch, errReplayed},
-		{change(7, epoch-1), epoch, errTooLate}, // an earlier life may have served it
+		{change(7, epoch-1), epoch, errTooLate}, // an earlier incarnation may have served it
 		{change(7, epoch), epoch, nil},
 		{change(7, epoch), epoch, errReplayed},
 		{tryOf(1, 8, epoch), epoch + tryLife + 1, errTooLate},
@@ -45,7 +45,7 @@ func TestEachTryIsAdmittedOnce(t *testing.T) {
 	}
 }
 
-// A node that has just started cannot tell how old a try is, nor whether its last life refused it.
+// A node that has just started cannot tell how old a try is, nor whether its last incarnation refused it.
 func TestNoChangeIsAdmittedBeforeTheTimeIsKnown(t *testing.T) {
 	run(t, 1, 1, func(f *fake) {
 		change := func(serial uint64, date int64) error {
@@ -93,7 +93,7 @@ func TestTriesFromTheFutureAreNotRemembered(t *testing.T) {
 	var r replays
 	for i := range int64(1000) {
 		if err := r.admit(tryOf(1, uint64(i+1), epoch+i*tryLife), epoch, true); (i > 1) != pb.Is(err, pb.Code_INTERRUPTED) {
-			t.Fatalf("a try that is %d lives ahead got %v", i, err)
+			t.Fatalf("a try that is %d lifetimes ahead got %v", i, err)
 		}
 	}
 	if len(r.periods) > 2 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -30,8 +29,6 @@ type search struct {
 	spread  uint64
 	// load, if set, picks that replica.
 	load *scanLoad
-	// asked is the node of the latest try.
-	asked atomic.Uint32
 
 	// The round so far. It starts afresh when a newer generation or term is heard of.
 	generation, term uint64
@@ -47,6 +44,8 @@ type search struct {
 	trouble *trouble
 	// roundBegan is when its last pause ended, or a replica's wait for an election did, on the monotonic clock. It may be 0.
 	roundBegan time.Duration
+	// version is the highest cluster version in the answers to a probe.
+	version uint32
 }
 
 func (s *search) newRound() {
@@ -144,14 +143,13 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		}
 		node := s.next(seg, expected, term, c.r)
 		// Only a probe goes round the replicas for a leader, or a dead one's traffic would fall on each survivor in turn.
-		if node == 0 || c.needsLeader(s) && (node != expected || seg.probe() != nil) {
+		if node == 0 || c.needsLeader(s) && (node != expected || seg.awaitsProbe(node)) {
 			if refusal := c.pause(s, seg, want.First); refusal != nil {
 				return nil, c.fail(refusal)
 			}
 			continue
 		}
 		s.load.add(node, 1)
-		s.asked.Store(node)
 		c.seg = seg
 		resp := c.tryInTurn(node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
 		if resp == nil {
@@ -167,6 +165,9 @@ func (c *call) run(s *search) (*pb.Response, error) {
 		}
 		if resp.Kept {
 			s.roundBegan = c.r.rt.Mono()
+		}
+		if s.version = max(s.version, resp.ClusterVersion); resp.LeadsAnother && s.probe != nil {
+			s.trouble.endOutage()
 		}
 		if !c.refused(s, node, resp.Error) {
 			return nil, c.fail(resp.Error)

@@ -24,10 +24,15 @@ type trouble struct {
 	failures atomic.Uint32
 	// explored is set once the ranges that replaced an outdated route have been asked for.
 	explored atomic.Bool
+	// doubted is a leader that has left a try unanswered since the last probe. That call may have had no second try, so the next one probes.
+	doubted atomic.Uint32
 
 	// probe is set while calls wait for a leader. mu is held to change it, and what it points to.
 	probe atomic.Pointer[probe]
 	mu    sync.Mutex
+	// outage is the last that it has waited in. period numbers the lookUpEvery in which it last did, from 1.
+	outage atomic.Pointer[outage]
+	period atomic.Int64
 }
 
 func find(in *routeMap, key []byte) segment { return segment{in.Find(key), in} }
@@ -56,12 +61,19 @@ func (s segment) probe() *probe {
 	return nil
 }
 
+// awaitsProbe reports whether a call should wait for a probe, rather than try a node that it takes for the leader.
+func (s segment) awaitsProbe(node uint32) bool {
+	t := s.Note()
+	return t != nil && (t.probe.Load() != nil || t.doubted.Load() == node)
+}
+
 // ledBy records that a node has answered as the leader, so the segment's trouble is over.
 func (s segment) ledBy(node uint32) {
 	if node != s.Leader() {
 		s.in.SetLeader(s.Entry, node)
 	}
 	if t := s.Note(); t != nil {
+		t.endOutage()
 		if t.failures.Store(0); t.probe.Load() == nil && !t.explored.Load() {
 			s.in.DropNote(s.Start(), t)
 		}

@@ -33,7 +33,7 @@ func (s Starter) Start(req *pb.Request, deadline time.Duration, done func(*pb.Re
 	want, err := c.extent()
 	seg, timeout := r.dir.find(want.First), min(deadline-r.rt.Mono(), c.tryLimit())
 	leader := seg.Leader()
-	if err != nil || leader == 0 || !seg.holds(want) || seg.probe() != nil || timeout <= 0 || c.needsTime() || !c.takePlace(leader) {
+	if err != nil || leader == 0 || !seg.holds(want) || seg.awaitsProbe(leader) || r.isDown(leader) || timeout <= 0 || c.needsTime() || !c.takePlace(leader) {
 		c.carryOn(nil)
 		return nil
 	}

@@ -1,10 +1,8 @@
 package route
 
 import (
-	"bytes"
 	"context"
 	"iter"
-	"sync"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -62,38 +60,15 @@ type VersionPoll struct {
 
 // PollVersions asks for every range's first page with one request for each node, and then reads what those left.
 // If it returns nil, Take has been given, once, every version that the narrowest query asked for. It takes no pin.
-func (r *Router) PollVersions(ctx context.Context, p VersionPoll) error {
+func (r *Router) PollVersions(ctx context.Context, p VersionPoll) (err error) {
 	request := func(spans []*pb.Span) *pb.Request {
 		at, q := p.Query()
 		return &pb.Request{Op: &pb.Request_Page{Page: versionsPage(spans, at, q)}}
 	}
-	var mu sync.Mutex
-	for rest := p.Spans; len(rest) > 0; rest = keys.Normalize(rest) {
-		division, err := r.Divide(ctx, rest)
-		if err != nil {
-			return err
-		}
-		rest = nil
-		err = r.Ask(ctx, division, Question{Request: request, Width: versionsWidth, Take: func(a Answer) error {
-			page := a.Response.GetPage()
-			if page.GetMore() {
-				if bytes.Compare(page.Resume, a.Spans[0].Start) <= 0 {
-					return pb.Errorf(pb.Code_INTERNAL, "a page of %s made no progress", keys.Format(keys.Hull(a.Spans)))
-				}
-				mu.Lock()
-				rest = append(rest, keys.Clip(a.Spans, &pb.Span{Start: page.Resume})...)
-				mu.Unlock()
-			}
-			if page == nil {
-				return a.Err
-			}
-			return r.takeWholeKeys(ctx, p, page)
-		}})
-		if err != nil {
-			return err
-		}
+	for rest := p.Spans; len(rest) > 0 && err == nil; {
+		rest, err = firstPages(ctx, r, rest, versionsWidth, request, func(page *pb.PageResult, _ bool) error { return r.takeWholeKeys(ctx, p, page) })
 	}
-	return nil
+	return err
 }
 
 // takeWholeKeys passes on a page's versions, and then the rest of its last key's.

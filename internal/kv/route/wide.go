@@ -126,26 +126,12 @@ func (r *Router) Ask(ctx context.Context, d *Division, q Question) error {
 	if q.Width > 0 {
 		shares, a.width = q.Width, max(leastApart, q.Width/min(q.Width, max(1, len(d.shares))))
 	}
-	return a.all(FanOut(ctx, len(d.shares)), d, shares)
+	return a.all(ctx, d, shares)
 }
 
 // all asks the shares of a division, up to width at once.
 func (a asking) all(ctx context.Context, d *Division, width int) error {
-	ctx, cancel := a.r.rt.WithCancel(ctx)
-	defer cancel()
-	var first atomic.Pointer[error]
-	sched.Parallel(a.r.rt, len(d.shares), width, func(i int) {
-		if first.Load() != nil {
-			return
-		}
-		if err := a.share(ctx, d.shares[i]); err != nil && first.CompareAndSwap(nil, &err) {
-			cancel()
-		}
-	})
-	if err := first.Load(); err != nil {
-		return *err
-	}
-	return nil
+	return sched.FirstError(ctx, a.r.rt, len(d.shares), width, func(ctx context.Context, i int) error { return a.share(ctx, d.shares[i]) })
 }
 
 // asking is one call of Ask. width is how many of a share's ranges may be asked apart at once.
@@ -165,7 +151,7 @@ func (a asking) share(ctx context.Context, s *share) error {
 	for len(rest) > 0 && s.node != 0 {
 		req, began := a.Request(rest), a.r.rt.Mono()
 		req.Wide, req.TimeoutMs = true, uint32(timeout.Milliseconds())
-		resp, _ := a.node(ctx, s, rest, req) // if there is a reason, the ranges will give it
+		resp, _ := a.r.Node(ctx, s.node, req) // if there is a reason, the ranges will give it
 		result := resp.GetWide()
 		if result == nil && left >= ManyRanges && timeout == tryTimeout && a.r.rt.Mono()-began >= timeout && req.GetPage() == nil {
 			timeout *= 4 // a node that has gone is noticed sooner
@@ -240,11 +226,7 @@ func mayPass(refusal *pb.Error) bool {
 }
 
 func (a asking) takeOne(spans []*pb.Span, rg *pb.Range, resp *pb.Response, err error) error {
-	return a.Take(answerOf(spans, rg, resp, err))
-}
-
-func answerOf(spans []*pb.Span, rg *pb.Range, resp *pb.Response, err error) Answer {
-	return Answer{Spans: spans, Range: rg, Response: resp, Err: err, Ranges: 1, Stamped: int(min(resp.GetAt(), 1))}
+	return a.Take(Answer{Spans: spans, Range: rg, Response: resp, Err: err, Ranges: 1, Stamped: int(min(resp.GetAt(), 1))})
 }
 
 // apart asks each range of some spans by itself.

@@ -62,7 +62,7 @@ func (s *snapshotSender) nextBackfill(t transfer, applied uint64) (*pb.SnapshotC
 	r, kept := t.replica, s.backlog
 	id, after := r.Range().Id, applied
 	run, found := kept.Find(id, after)
-	if acknowledged := r.Group().AcknowledgedBy(t.to); !found && applied > 0 && acknowledged > applied {
+	if acknowledged, _ := r.Group().Progress(t.to); !found && applied > 0 && acknowledged > applied {
 		after = acknowledged // it left before it heard that those were committed, and they were not kept for it
 		run, found = kept.Find(id, after)
 	}

@@ -74,5 +74,5 @@ func (s *snapshotSender) holdForChasers() {
 	if r.short() || r.reserve > 0 && uint64(s.log.AsideBytes()) > r.free || entries > uint64(s.cfg.Memory/memoryPerHeldEntry) {
 		s.chasers, holds = nil, nil
 	}
-	s.log.Hold(holds)
+	s.log.Retain(holds)
 }

@@ -13,20 +13,20 @@ import (
 )
 
 const (
-	// ceilingSlack is how long the disk may stall before promises can no longer be renewed in full.
-	// The ceiling is logged again each time half as long has passed.
-	ceilingSlack = time.Second
-	// ceilingLead is the furthest that the ceiling is ahead of physical time.
-	ceilingLead = lease.Longest + ceilingSlack*3/2
+	// clockBoundSlack is how long the disk may stall before promises can no longer be renewed in full.
+	// The clock bound is logged again each time half as long has passed.
+	clockBoundSlack = time.Second
+	// clockBoundLead is the furthest that the clock bound is ahead of physical time.
+	clockBoundLead = lease.Longest + clockBoundSlack*3/2
 	// buriedLogWait is how long a removed replica's log may wait for a flush that comes anyway.
 	buriedLogWait = 10 * time.Second
 )
 
-// disk is the state of the clock's ceiling, of shortening the log, and of the watch for calls that hang.
+// disk is the state of the clock bound, of shortening the log, and of the watch for calls that hang.
 type disk struct {
-	ceiling int64 // the highest logged, durable or not
-	// durableCeiling is what Ceiling returns.
-	durableCeiling atomic.Int64
+	clockBound int64 // the highest logged, durable or not
+	// durableClockBound is what ClockBound returns.
+	durableClockBound atomic.Int64
 
 	calls  stall.Watch
 	opened atomic.Bool
@@ -47,7 +47,7 @@ type buriedLog struct {
 func (s *Store) PrepareStep(ctx context.Context, to int64) error {
 	synced := s.rt.NewSignal()
 	if err := s.loop.onLoop(func() {
-		s.raiseCeiling(to)
+		s.raiseClockBound(to)
 		s.loop.afterSync(synced.Notify)
 	}); err != nil {
 		return err
@@ -58,26 +58,26 @@ func (s *Store) PrepareStep(ctx context.Context, to int64) error {
 	return nil
 }
 
-// raiseCeiling keeps a bound on disk that is ahead of every promise.
-func (s *Store) raiseCeiling(physical int64) {
-	needed := physical + (lease.Longest + ceilingSlack).Microseconds()
-	if s.disk.ceiling >= needed {
+// raiseClockBound keeps a bound on disk that is ahead of every promise.
+func (s *Store) raiseClockBound(physical int64) {
+	needed := physical + (lease.Longest + clockBoundSlack).Microseconds()
+	if s.disk.clockBound >= needed {
 		return
 	}
-	ceiling := needed + (ceilingSlack / 2).Microseconds()
-	s.disk.ceiling = ceiling
-	s.log.SetCeiling(ceiling)
-	s.loop.afterSync(func() { s.ceilingIsDurable(ceiling) })
+	clockBound := needed + (clockBoundSlack / 2).Microseconds()
+	s.disk.clockBound = clockBound
+	s.log.SetClockBound(clockBound)
+	s.loop.afterSync(func() { s.clockBoundIsDurable(clockBound) })
 }
 
-func (s *Store) ceilingIsDurable(ceiling int64) {
-	s.leases.SetCeiling(ceiling)
-	s.disk.durableCeiling.Store(ceiling)
+func (s *Store) clockBoundIsDurable(clockBound int64) {
+	s.leases.SetClockBound(clockBound)
+	s.disk.durableClockBound.Store(clockBound)
 }
 
-// Ceiling returns a time that the node's clock will pass after any restart. It is 0 until the clock has passed
-// the earlier life's, and 0 again before a clean stop reads the clock to lower it.
-func (s *Store) Ceiling() int64 { return s.disk.durableCeiling.Load() }
+// ClockBound returns a time that the node's clock will pass after any restart. It is 0 until the clock has passed
+// the earlier incarnation's, and 0 again before a clean stop reads the clock to lower it.
+func (s *Store) ClockBound() int64 { return s.disk.durableClockBound.Load() }
 
 func (s *Store) dropLog(rangeID uint64) {
 	if log := s.log.Find(rangeID); log != nil {

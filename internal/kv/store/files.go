@@ -33,14 +33,14 @@ func Damaged(err error) bool {
 }
 
 // openPair opens a log and its engine, and refuses one without the other: starting afresh would hide
-// the loss. An engine is made first, then the log gets a ceiling, and only then the engine any record.
+// the loss. An engine is made first, then the log gets a clock bound, and only then the engine any record.
 func openPair(dir string, l raftlog.Options, e mvcc.Options) (*raftlog.Log, *mvcc.Engine, error) {
 	l.Dir = l.FS.PathJoin(dir, logFolder)
 	log, err := raftlog.Open(l)
 	if err != nil {
 		return nil, nil, err
 	}
-	e.Dir, e.MustExist = e.FS.PathJoin(dir, engineFolder), log.Ceiling() != 0
+	e.Dir, e.MustExist = e.FS.PathJoin(dir, engineFolder), log.ClockBound() != 0
 	engine, err := mvcc.Open(e)
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
@@ -53,7 +53,7 @@ func openPair(dir string, l raftlog.Options, e mvcc.Options) (*raftlog.Log, *mvc
 		err = fmt.Errorf("%w: its files in %s are missing", raftlog.ErrCorrupt, l.Dir)
 	}
 	if err == nil {
-		log.SetCeiling(1)
+		log.SetClockBound(1)
 		log.Seal()
 		_, err = log.Sync()
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,19 @@ func (s *Store) Advise(resp *pb.Response) {
 	resp.Busy = resp.Busy || s.loop.pressure.busy.Load()
 	if silent := s.neighbours.news.Load(); silent != nil {
 		resp.Silent = *silent
+	}
+}
+
+// LeadsAny calls done with whether the node has the lease of any of some ranges. It never blocks, and nor must done.
+func (s *Store) LeadsAny(ranges []uint64, done func(bool)) {
+	leads := func(id uint64) (leased bool) {
+		if r := s.loop.replicas.byID[id]; r != nil {
+			_, leased = r.Group().Lease()
+		}
+		return leased
+	}
+	if len(ranges) == 0 || s.aside() || !s.loop.soon(func() { done(slices.ContainsFunc(ranges, leads)) }) {
+		done(false)
 	}
 }
 

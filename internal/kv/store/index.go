@@ -25,7 +25,7 @@ type index struct {
 	// removing has the replicas for which RemoveUnlessLastCopy is under way.
 	removing []*replica.Replica
 	// emptied has the members that have given their data to a recovery, and await a snapshot.
-	emptied map[memberLife]*replica.Replica
+	emptied map[memberIncarnation]*replica.Replica
 	// census totals the replicas' Counted. uncounted and unreported may have changed since they were last counted and reported.
 	census                replica.Census
 	uncounted, unreported worklist
@@ -40,7 +40,7 @@ type placed struct {
 }
 
 func newIndex(stripes int) index {
-	return index{stripes: stripes, byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{}, emptied: map[memberLife]*replica.Replica{},
+	return index{stripes: stripes, byID: map[uint64]*replica.Replica{}, tombstones: map[uint64]*pb.Range{}, emptied: map[memberIncarnation]*replica.Replica{},
 		uncounted: worklist{mark: uncountedMark}, unreported: worklist{mark: unreportedMark}, troubled: worklist{mark: troubledMark}}
 }
 

@@ -25,11 +25,11 @@ const (
 	maxRemoving = 64
 )
 
-// memberLife names a member of a range in one life of its node, for which its admission holds.
-type memberLife struct{ rangeID, member, life uint64 }
+// memberIncarnation names a member of a range in one incarnation of its node, for which its admission holds.
+type memberIncarnation struct{ rangeID, member, incarnation uint64 }
 
-func (l *loop) memberOf(desc *pb.Range) memberLife {
-	return memberLife{desc.Id, consensus.ID(desc.Member(l.cfg.Node)), l.stripeFor(desc.Id).env.Leases.Life()}
+func (l *loop) memberOf(desc *pb.Range) memberIncarnation {
+	return memberIncarnation{desc.Id, consensus.ID(desc.Member(l.cfg.Node)), l.stripeFor(desc.Id).env.Leases.Incarnation()}
 }
 
 // checkNotLastCopy refuses a later descriptor of a range, if the node's replica may be the last of some keys that it lacks. It blocks.

@@ -52,7 +52,7 @@ func newMaintainer(rt sched.Runtime, workers int) maintainer {
 }
 
 func (w *maintenanceWorker) takes(r *replica.Replica) bool {
-	return w.class == budget.Maintenance || r.Markers() < replica.LongChain && (r.Markers() > 0 || r.Maintenance.LacksIndex())
+	return w.class == budget.Maintenance || r.Markers() < replica.LongChain && (r.Markers() > 0 || r.Maintenance.LacksChangeIndex())
 }
 
 // next returns the replica for a worker, or nil. Staying with one until it is done keeps its blocks in the cache and frees its
@@ -61,7 +61,7 @@ func (m *maintainer) next(w *maintenanceWorker) *replica.Replica {
 	free := func(r *replica.Replica) bool {
 		return w.takes(r) && !slices.ContainsFunc(m.workers, func(o *maintenanceWorker) bool { return o.span != nil && keys.Overlap(o.span, r.Range().Span) })
 	}
-	return cmp.Or(m.urgent.first(hasLongChain, free), m.unindexed.first(awaitsIndex, free), m.queue.first(isDue, free))
+	return cmp.Or(m.urgent.first(hasLongChain, free), m.unindexed.first(awaitsChangeIndex, free), m.queue.first(isDue, free))
 }
 
 func (l *loop) queueMaintenance(r *replica.Replica) {
@@ -69,7 +69,7 @@ func (l *loop) queueMaintenance(r *replica.Replica) {
 	if hasLongChain(r) {
 		l.maintainer.urgent.add(r)
 	}
-	if awaitsIndex(r) {
+	if awaitsChangeIndex(r) {
 		l.maintainer.unindexed.add(r)
 	}
 	for _, w := range l.maintainer.workers {
@@ -130,7 +130,7 @@ func (s *Store) nextStep(w *maintenanceWorker, backlog time.Duration) (_ *replic
 	}
 	debt := 1.0 // and no more: a backlog is as often the end of a pin as the result of writes, so slowing those would be no cure
 	if r.Markers() < replica.LongChain && !s.space.room.short() {
-		allowed := timeToMaintain(r.Markers() > 0, r.Maintenance.LacksIndex(), s.loop.replicas.census.Bytes, s.shared.Window.CollectEvery())
+		allowed := timeToMaintain(r.Markers() > 0, r.Maintenance.LacksChangeIndex(), s.loop.replicas.census.Bytes, s.shared.Window.CollectEvery())
 		debt = min(float64(backlog)/float64(allowed), 1)
 	}
 	if w.span = cmp.Or(r.Range().Span, keys.All()); first {
@@ -159,8 +159,8 @@ func timeToMaintain(settling, lacksIndex bool, nodeBytes uint64, collectEvery ti
 
 func isDue(r *replica.Replica) bool { return r.Maintenance.Due() }
 
-func awaitsIndex(r *replica.Replica) bool {
-	return r.Markers() == 0 && r.Maintenance.Due() && r.Maintenance.LacksIndex()
+func awaitsChangeIndex(r *replica.Replica) bool {
+	return r.Markers() == 0 && r.Maintenance.Due() && r.Maintenance.LacksChangeIndex()
 }
 
 func hasLongChain(r *replica.Replica) bool {

@@ -41,7 +41,7 @@ type neighbour struct {
 	*lease.Peer
 	closing *closedts.Sender
 	closed  closedts.Set
-	// boot is the life of the peer that closed came from.
+	// boot is the incarnation of the peer that closed came from.
 	boot uint64
 
 	packet *pb.Packet // being filled
@@ -50,13 +50,13 @@ type neighbour struct {
 
 func (s *Store) newLeases() *lease.Table {
 	s.neighbours.byNode = map[uint32]*neighbour{}
-	s.boot = s.nextLife(0)
+	s.boot = s.nextIncarnation(0)
 	leases := lease.NewTable(s.cfg.Clock, s.boot, s.rt.Mono(), func(p *lease.Peer) {
 		s.state.PeerChanged(p)
 		s.loop.leasesChanged = true
 	})
-	for node, life := range s.log.Lives() {
-		leases.SetRecorded(lease.Life{Node: node, ID: life})
+	for node, incarnation := range s.log.Incarnations() {
+		leases.SetRecorded(lease.Incarnation{Node: node, ID: incarnation})
 	}
 	return leases
 }
@@ -200,7 +200,7 @@ func (s *Store) greet(n *neighbour) bool {
 func (s *Store) heartbeat() {
 	leases := s.leases
 	s.shared.Window.Advance(s.cfg.Clock.Now(), s.now())
-	s.raiseCeiling(s.cfg.Clock.Physical())
+	s.raiseClockBound(s.cfg.Clock.Physical())
 	pressure := s.engine.Pressure()
 	s.shared.Overloaded, s.shared.Swamped = pressure >= 1, pressure >= swampedAt
 	if s.now() < s.loop.bulkUntil {

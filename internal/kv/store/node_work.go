@@ -12,19 +12,19 @@ import (
 // This file has the whole node's work that is done on the loop: before it serves, in each turn, and after it has stopped.
 
 func (s *Store) run() {
-	s.passCeiling()
+	s.passClockBound()
 	s.loop.serve()
-	s.disk.durableCeiling.Store(0)
+	s.disk.durableClockBound.Store(0)
 	s.loop.stop()
 }
 
-// passCeiling starts the clock above every bound that an earlier life promised. After a quick
+// passClockBound starts the clock above every bound that an earlier incarnation promised. After a quick
 // restart that is still in the future, and jumping there would drag the whole cluster's time along.
 // So the node waits until cluster time has passed it or, if it cannot learn the time, must have.
 // Meanwhile it applies what its log knows to be committed, which after a crash takes about as long.
-func (s *Store) passCeiling() {
-	clock, ceiling := s.cfg.Clock, s.log.Ceiling()
-	for began := s.rt.Mono(); clock.Read() < ceiling && s.rt.Mono()-began < ceilingLead; {
+func (s *Store) passClockBound() {
+	clock, clockBound := s.cfg.Clock, s.log.ClockBound()
+	for began := s.rt.Mono(); clock.Read() < clockBound && s.rt.Mono()-began < clockBoundLead; {
 		s.loop.runStripes((*stripe).advance)
 		s.loop.commit()
 		more := slices.ContainsFunc(s.loop.stripes, func(st *stripe) bool { return len(st.ready.replicas) > 0 })
@@ -32,9 +32,9 @@ func (s *Store) passCeiling() {
 			break
 		}
 	}
-	clock.Lift(ceiling)
-	s.disk.ceiling = ceiling
-	s.ceilingIsDurable(ceiling)
+	clock.Lift(clockBound)
+	s.disk.clockBound = clockBound
+	s.clockBoundIsDurable(clockBound)
 }
 
 // Wake asks for a turn. It never blocks.

@@ -6,7 +6,7 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// Rations keep a slow node's heartbeats going, and so its followers' promises not to replace it. That is right while its
+// Time slices keep a slow node's heartbeats going, and so its followers' promises not to replace it. That is right while its
 // neighbours are slow too. If they are not, it would keep ranges that it cannot serve, and it is too slow to hand them over.
 // So it asks for no promises until it has caught up, and its ranges elect other leaders as if it were dead. It still follows.
 //

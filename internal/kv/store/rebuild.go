@@ -15,11 +15,11 @@ import (
 // This file has a node's part in a last-resort recovery: see package recovery. Calls must not overlap.
 // Each new replica is durable before it starts, and the range's other members then get snapshots from it.
 
-// Describe returns the node's life, replicas and tombstones.
+// Describe returns the node's incarnation, replicas and tombstones.
 func (s *Store) Describe() (_ *pb.RecoveryStepResult, err error) {
 	all := new(pb.RecoveryStepResult)
 	stopped := s.loop.onLoop(func() {
-		all.Life = s.boot
+		all.Incarnation = s.boot
 		for r := range s.loop.replicas.all() {
 			state, failed := r.Describe()
 			all.Replicas, err = append(all.Replicas, state), cmp.Or(err, failed)

@@ -10,33 +10,33 @@ import (
 )
 
 // This file has the node's part in the restart rule of package consensus: what a clean stop leaves
-// for the next life, an operator's trust, and a new life without a restart.
+// for the next incarnation, an operator's trust, and a new incarnation without a restart.
 
-// newLife makes the node vote as a restarted one does, on evidence that its memory has gone back.
+// newIncarnation makes the node vote as a restarted one does, on evidence that its memory has gone back.
 // It must not be called while the lease table is at work.
-func (s *Store) newLife(why string) {
+func (s *Store) newIncarnation(why string) {
 	s.cfg.Logger.Warn("the node may have been reverted, so its replicas rejoin their ranges as after a restart", "why", why)
-	s.boot = s.nextLife(s.leases.Rival())
+	s.boot = s.nextIncarnation(s.leases.Rival())
 	for _, n := range s.neighbours.addressed {
-		n.packet, n.bytes = nil, 0 // it names the old life
+		n.packet, n.bytes = nil, 0 // it names the old incarnation
 	}
 	// The node reports at once. If it still seemed to lead the meta range, it would answer itself from its old memory, and so end the doubt.
 	s.statusSnapshot.Store(&statusSnapshot{meta: s.statusSnapshot.Load().meta})
-	s.shared.ErasureDoubt.Raise()
-	s.cfg.NewLife()
-	s.leases.NewLife(s.boot)
+	s.shared.StaleErasures.Raise()
+	s.cfg.NewIncarnation()
+	s.leases.NewIncarnation(s.boot)
 	s.health.trusted.Store(false)
-	s.state.Trust, s.shared.Tokens, s.neighbours.lastStop = nil, replica.Tokens{}, lastStop{}
+	s.state.Trust, s.shared.RestartTokens, s.neighbours.lastStop = nil, replica.RestartTokens{}, lastStop{}
 	for r := range s.loop.replicas.all() {
 		r.Eraser.Reverted()
 	}
-	s.loop.recallAll()
+	s.loop.resyncAll()
 }
 
-func (l *loop) recallAll() {
+func (l *loop) resyncAll() {
 	for r := range l.replicas.all() {
 		l.replicas.touch(r)
-		r.Recall()
+		r.Resync()
 	}
 }
 
@@ -48,8 +48,8 @@ func (s *Store) olderThan(record *pb.CleanStop) bool {
 
 // SavedEpoch must be told of each epoch that the node stores, before the node says so. It never blocks.
 //
-// A node that has forgotten the end of a small epoch learns of it again when its replicas recall. Tokens spare them the
-// recall, so with tokens it could carry on in that epoch beside a neighbour that never heard.
+// A node that has forgotten the end of a small epoch learns of it again when its replicas resync. Tokens spare them the
+// resync, so with tokens it could carry on in that epoch beside a neighbour that never heard.
 func (s *Store) SavedEpoch(number uint64) { s.running.counters.Epoch.Store(number) }
 
 // Admitted reports whether all replicas have been admitted at some time since the store opened. The node has then met the holder
@@ -65,31 +65,31 @@ func (l *loop) allAdmitted() bool {
 	return true
 }
 
-// Continues returns the id as a timekeeper of the last life, if this one is its only heir and has all that it left. Otherwise it returns 0.
+// Continues returns the id as a timekeeper of the last incarnation, if this one is its only heir and has all that it left. Otherwise it returns 0.
 // It never blocks.
 func (s *Store) Continues() uint64 { return s.statusSnapshot.Load().continues }
 
 // continued works Continues out. One token shows that the disk is the latest, and Admitted that no copy of it can show the same.
 func (s *Store) continued() uint64 {
 	for r := range s.loop.replicas.all() {
-		if r.Group().AdmittedByToken() {
-			return s.shared.Tokens.KeeperLife()
+		if r.Group().AdmittedByRestartToken() {
+			return s.shared.RestartTokens.KeeperIncarnation()
 		}
 	}
 	return 0
 }
 
-// keeperLife is for the next life to know this one by.
-func (s *Store) keeperLife() uint64 {
+// keeperIncarnation is for the next incarnation to know this one by.
+func (s *Store) keeperIncarnation() uint64 {
 	if s.cfg.Oracle == nil {
 		return 0
 	}
-	return s.cfg.Oracle.Life()
+	return s.cfg.Oracle.Incarnation()
 }
 
-// takeTokens gives the loaded replicas what the last clean stop left them. The record counts only with the files that it
+// takeRestartTokens gives the loaded replicas what the last clean stop left them. The record counts only with the files that it
 // was written for: copying a backup over a folder can leave the newer record beside older files.
-func (s *Store) takeTokens(stop *pb.CleanStop) {
+func (s *Store) takeRestartTokens(stop *pb.CleanStop) {
 	behind := func(then *pb.StoppedReplica) bool {
 		r := s.loop.replicas.byID[then.Range]
 		return r == nil || !r.Has(then)
@@ -97,16 +97,16 @@ func (s *Store) takeTokens(stop *pb.CleanStop) {
 	if stop == nil || slices.ContainsFunc(stop.Replicas, behind) {
 		return
 	}
-	s.shared.Tokens = replica.NewTokens(stop)
-	s.recallClocks(stop, s.wallAt(s.now()-s.leases.Uptime()).Sub(time.Unix(0, stop.Wall)))
-	s.loop.recallAll()
+	s.shared.RestartTokens = replica.NewRestartTokens(stop)
+	s.resyncClocks(stop, s.wallAt(s.now()-s.leases.Uptime()).Sub(time.Unix(0, stop.Wall)))
+	s.loop.resyncAll()
 }
 
 // prepareStop runs after the loop has ended, and before the log's last sync.
 func (s *Store) prepareStop() {
-	// The next life need not wait for bounds that this one never used.
-	s.log.SetCeiling(min(s.log.Ceiling(), max(s.leases.Promised(), s.cfg.Clock.Now())))
-	stop := &pb.CleanStop{Life: s.boot, Turn: s.leases.Turn(), LogLength: uint64(s.log.Appended()), KeeperLife: s.keeperLife()}
+	// The next incarnation need not wait for bounds that this one never used.
+	s.log.SetClockBound(min(s.log.ClockBound(), max(s.leases.Promised(), s.cfg.Clock.Now())))
+	stop := &pb.CleanStop{Incarnation: s.boot, Turn: s.leases.Turn(), LogLength: uint64(s.log.Appended()), KeeperIncarnation: s.keeperIncarnation()}
 	for r := range s.loop.replicas.all() {
 		if entry := r.AtStop(); entry != nil {
 			stop.Replicas = append(stop.Replicas, entry)
@@ -118,7 +118,7 @@ func (s *Store) prepareStop() {
 	}
 }
 
-// CleanStop returns the record for the next life, or nil if there is nothing to record.
+// CleanStop returns the record for the next incarnation, or nil if there is nothing to record.
 // It is true only once Close has succeeded.
 func (s *Store) CleanStop() *pb.CleanStop {
 	if s.cleanStop != nil {
@@ -164,10 +164,10 @@ func (s *Store) waiting(found waiters) *pb.Waiting {
 	if found.replicas == 0 {
 		return nil
 	}
-	w, nodes := &pb.Waiting{Life: s.boot, Replicas: found.replicas, Sole: found.sole}, found.awaited
-	// Trust also covers the halves that are still to come. A neighbour that never meets this life
+	w, nodes := &pb.Waiting{Incarnation: s.boot, Replicas: found.replicas, Sole: found.sole}, found.awaited
+	// Trust also covers the halves that are still to come. A neighbour that never meets this incarnation
 	// could vouch for a copy of the disk from before it.
-	nodes = append(nodes, s.shared.Tokens.Holders()...)
+	nodes = append(nodes, s.shared.RestartTokens.Holders()...)
 	for _, p := range s.leases.Peers() {
 		if p.Shared > 0 {
 			nodes = append(nodes, p.Node)
@@ -180,7 +180,7 @@ func (s *Store) waiting(found waiters) *pb.Waiting {
 	return w
 }
 
-// Trust lets the replicas that wait, and those still to come in this life, do without the nodes that an operator names.
+// Trust lets the replicas that wait, and those still to come in this incarnation, do without the nodes that an operator names.
 // If none waits, it does nothing.
 func (s *Store) Trust(word *pb.Trust) error {
 	return s.loop.tryOnLoop(func() error {
@@ -192,7 +192,7 @@ func (s *Store) Trust(word *pb.Trust) error {
 		unnamed := slices.DeleteFunc(w.GetUnreachable(), func(node uint32) bool { return slices.Contains(word.GetStopped(), node) })
 		switch {
 		case w == nil:
-		case word.GetLife() != s.boot:
+		case word.GetIncarnation() != s.boot:
 			return pb.Errorf(pb.Code_CONFLICT, "node %d has restarted again since you looked at it; look again", s.cfg.Node)
 		case len(unnamed) > 0:
 			return pb.Errorf(pb.Code_CONFLICT, "node %d cannot reach %s either; look again", s.cfg.Node, text.Nodes(unnamed))
@@ -206,7 +206,7 @@ func (s *Store) Trust(word *pb.Trust) error {
 	})
 }
 
-// Trusted reports whether an operator has vouched for the disk in this life. It never blocks.
+// Trusted reports whether an operator has vouched for the disk in this incarnation. It never blocks.
 func (s *Store) Trusted() bool { return s.health.trusted.Load() }
 
 // missingFor is how long after its last message a range counts as missing here. One without a leader speaks once a second.

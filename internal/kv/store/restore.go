@@ -32,7 +32,7 @@ func OpenToRestore(cfg Config) (*Restoring, error) {
 
 // NewRestorer begins to fill a range with its history up to a timestamp, for a cluster of some version.
 func (r *Restoring) NewRestorer(desc *pb.Range, upTo int64, version uint32) (*mvcc.Restorer, error) {
-	return r.Engine.NewRestorer(desc, mvcc.IndexPlan{UpTo: upTo, ChunkBytes: sizesFor(r.cfg).indexChunk, NotesAdds: pb.GateAbridged.OpenAt(version)})
+	return r.Engine.NewRestorer(desc, mvcc.ChangeIndexPlan{UpTo: upTo, ChunkBytes: sizesFor(r.cfg).indexChunk, NotesAdds: pb.GateAbridged.OpenAt(version)})
 }
 
 // CheckRoom fails with DISK_FULL if the disk is nearly full.
@@ -49,7 +49,7 @@ func (r *Restoring) CheckRoom() error {
 // Finish makes the data durable. The node's clock will start above a timestamp, whatever its wall clock says,
 // so that no new write can be stamped beneath the restored ones.
 func (r *Restoring) Finish(clock int64) error {
-	r.log.SetCeiling(clock)
+	r.log.SetClockBound(clock)
 	r.log.Seal()
 	_, err := r.log.Sync()
 	return errors.Join(err, r.Engine.Flush())

@@ -16,16 +16,16 @@ func (s *Store) Reverted(evidence string) {
 	s.loop.runner.Wake()
 }
 
-// noticeRevert begins a new life if there is such evidence, from Reverted or in any of the packets.
+// noticeRevert begins a new incarnation if there is such evidence, from Reverted or in any of the packets.
 // It comes before they are acted on, since the first of them may ask for a vote.
 func (s *Store) noticeRevert(packets ...arrival) {
 	if s.neighbours.reverted.Load() != nil {
-		s.newLife(*s.neighbours.reverted.Swap(nil))
+		s.newIncarnation(*s.neighbours.reverted.Swap(nil))
 	}
 	for _, p := range packets {
 		if evidence := cmp.Or(s.leases.Reverted(s.neighbour(p.From).Peer, p.Packet), s.revertedAcrossStop(p.Packet)); evidence != "" {
 			s.cfg.Clock.Forward(p.Clock)
-			s.newLife(evidence)
+			s.newIncarnation(evidence)
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (s *Store) noticeSilence() {
 type lastStop struct {
 	// clocks has those that have yet to be compared.
 	clocks map[uint32]*pb.PeerClock
-	// lasted is the time from the stop to the start of this life. It is by the wall clock, or for a run record by the monotonic one.
+	// lasted is the time from the stop to the start of this incarnation. It is by the wall clock, or for a run record by the monotonic one.
 	lasted    time.Duration
 	monotonic bool
 }
@@ -66,14 +66,14 @@ func (s *Store) recordClocks(stop *pb.CleanStop) {
 
 func (s *Store) wallAt(mono time.Duration) time.Time { return s.rt.Wall().Add(mono - s.rt.Mono()) }
 
-func (s *Store) recallClocks(stop *pb.CleanStop, lasted time.Duration) {
+func (s *Store) resyncClocks(stop *pb.CleanStop, lasted time.Duration) {
 	s.neighbours.lastStop = lastStop{clocks: map[uint32]*pb.PeerClock{}, lasted: lasted, monotonic: stop.Monotonic != 0}
 	for _, clock := range stop.Clocks {
 		s.neighbours.lastStop.clocks[clock.Node] = clock
 	}
 }
 
-// revertedAcrossStop judges a holder's first answer to this life. Any word by which it could vouch comes no sooner.
+// revertedAcrossStop judges a holder's first answer to this incarnation. Any word by which it could vouch comes no sooner.
 func (s *Store) revertedAcrossStop(p *pb.Packet) (evidence string) {
 	last := &s.neighbours.lastStop
 	then := last.clocks[p.From]

@@ -10,15 +10,15 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
 
-// This file keeps the run record, from which a process that follows a crash gets its tokens: see consensus/recall.go.
+// This file keeps the run record, from which a process that follows a crash gets its tokens: see consensus/resync.go.
 // The record must never say more than is true, at any instant, since the process may be killed at any:
 //
 //   - A replica is listed only after the sync that follows its catching up. Otherwise an old disk could catch up in memory alone.
-//   - The log's length is stored before anything in it is acknowledged. So a log that is as long has all that this life promised.
+//   - The log's length is stored before anything in it is acknowledged. So a log that is as long has all that this incarnation promised.
 //   - A replica is struck off before its log is deleted. Older engine files would bring it back, with no log to show that they are old.
-//   - A life voids the last one's record before it says anything. If two lives used one record, each could find its own voter to vouch.
+//   - An incarnation voids the last one's record before it says anything. If two incarnations used one record, each could find its own voter to vouch.
 //   - For the same reason a clean stop narrows the record to its own tokens, before it leaves those on the disk. Each replica
-//     then has one holder, whichever of the two a life starts from.
+//     then has one holder, whichever of the two an incarnation starts from.
 
 type runState struct {
 	record   runrecord.Record
@@ -50,19 +50,19 @@ func (run *runState) list(desc *pb.Range, entry *pb.StoppedReplica) {
 	run.listed[i], run.unsaved = listing{entry.Range, desc, encoded}, true
 }
 
-// openRunRecord returns what the last life left, or nil unless the log and the epoch are those that it left. It must come before the log is written to.
+// openRunRecord returns what the last incarnation left, or nil unless the log and the epoch are those that it left. It must come before the log is written to.
 func (s *Store) openRunRecord() *pb.CleanStop {
 	if s.running.record = s.cfg.RunRecord; s.running.record == nil {
 		s.running.record = new(runrecord.Memory)
 	}
 	record, last := s.running.record, new(pb.CleanStop)
 	s.running.counters = record.Counters()
-	life := s.running.counters.Life.Load()
-	if life == 0 || life != s.log.Life(s.cfg.Node) {
+	incarnation := s.running.counters.Incarnation.Load()
+	if incarnation == 0 || incarnation != s.log.Incarnation(s.cfg.Node) {
 		return nil
 	}
 	for _, part := range []runrecord.Part{runrecord.Clocks, runrecord.Replicas} {
-		if last.Life = 0; last.UnmarshalVT(record.Load(part)) != nil || last.Life != life {
+		if last.Incarnation = 0; last.UnmarshalVT(record.Load(part)) != nil || last.Incarnation != incarnation {
 			return nil
 		}
 	}
@@ -74,9 +74,9 @@ func (s *Store) openRunRecord() *pb.CleanStop {
 	return last
 }
 
-// begin voids the record of any earlier life.
-func (run *runState) begin(life uint64) {
-	run.counters.Life.Store(life)
+// begin voids the record of any earlier incarnation.
+func (run *runState) begin(incarnation uint64) {
+	run.counters.Incarnation.Store(incarnation)
 	run.listed, run.unsaved = nil, true
 }
 
@@ -100,24 +100,24 @@ func (s *Store) RecordStop(write func(*pb.CleanStop) error) error {
 	return nil
 }
 
-// takeRunTokens comes before the replicas are loaded.
-func (s *Store) takeRunTokens(last *pb.CleanStop) {
+// takeRunRecordTokens comes before the replicas are loaded.
+func (s *Store) takeRunRecordTokens(last *pb.CleanStop) {
 	if last != nil {
 		s.cfg.Logger.Info("the last process crashed, and its run record shows that the disk is as it left it", "replicas", len(last.Replicas))
-		s.shared.Tokens, s.cfg.LastStop = replica.NewTokens(last), nil
-		s.recallClocks(last, s.now()-s.leases.Uptime()-time.Duration(last.Monotonic))
+		s.shared.RestartTokens, s.cfg.LastStop = replica.NewRestartTokens(last), nil
+		s.resyncClocks(last, s.now()-s.leases.Uptime()-time.Duration(last.Monotonic))
 	}
 }
 
 // listInRunRecord lists a replica that has caught up, or whose bounds or members have changed.
 func (s *Store) listInRunRecord(r *replica.Replica) {
-	run, desc, life := &s.running, r.Range(), s.boot
+	run, desc, incarnation := &s.running, r.Range(), s.boot
 	if i, found := run.find(desc.Id); found && run.listed[i].desc == desc {
 		return
 	}
 	if entry := r.AtCrash(); entry != nil {
 		s.loop.afterSync(func() {
-			if s.boot == life && s.loop.replicas.has(r) {
+			if s.boot == incarnation && s.loop.replicas.has(r) {
 				run.list(desc, entry)
 			}
 		})
@@ -130,14 +130,14 @@ func (s *Store) strikeFromRunRecord(r *replica.Replica) {
 	run := &s.running
 	run.list(nil, &pb.StoppedReplica{Range: r.Range().Id})
 	if s.saveRunRecord(); run.unsaved {
-		run.counters.Life.Store(0)
+		run.counters.Incarnation.Store(0)
 	}
 }
 
 // saveRunRecord is called at least every second.
 func (s *Store) saveRunRecord() {
 	run := &s.running
-	clocks := &pb.CleanStop{Monotonic: int64(s.now()), KeeperLife: s.keeperLife()}
+	clocks := &pb.CleanStop{Monotonic: int64(s.now()), KeeperIncarnation: s.keeperIncarnation()}
 	for _, p := range s.leases.Peers() {
 		if clock := s.leases.PeerClock(p); clock != nil {
 			clocks.Clocks = append(clocks.Clocks, clock)
@@ -156,7 +156,7 @@ func (s *Store) saveRunRecord() {
 
 // saveRunPart appends the entries to the contents. Encoded messages that follow each other decode as one.
 func (s *Store) saveRunPart(part runrecord.Part, contents *pb.CleanStop, entries []listing) error {
-	contents.Life = s.boot
+	contents.Incarnation = s.boot
 	data, err := contents.MarshalVT()
 	if err != nil {
 		return err

@@ -49,14 +49,14 @@ func (s *Store) SetErased(e *pb.ErasedKeys) {
 	erasures.Heard(s.cfg.Clock.Now(), s.Erasures())
 	s.engine.SetErased(erasures.Hidden)
 	if s.scrub.erasures.Swap(&erasures) == nil {
-		s.shared.ErasureDoubt.Raise()
+		s.shared.StaleErasures.Raise()
 	}
 	s.loop.soon(func() { s.shared.Erasures = erasures })
 }
 
 // AskingForErasures must be called before the node asks the meta range for them, and answered once SetErased has had the answer.
 func (s *Store) AskingForErasures() (answered func()) {
-	doubt := &s.shared.ErasureDoubt
+	doubt := &s.shared.StaleErasures
 	number, asked := doubt.Number(), s.rt.Mono()
 	return func() {
 		if doubt.Renew(asked); doubt.Stands() {
@@ -66,7 +66,7 @@ func (s *Store) AskingForErasures() (answered func()) {
 }
 
 // MayLackErasures reports whether Erasures could be from an old disk or an old memory. It never blocks.
-func (s *Store) MayLackErasures() bool { return s.shared.ErasureDoubt.Stands() }
+func (s *Store) MayLackErasures() bool { return s.shared.StaleErasures.Stands() }
 
 // Erasures returns what SetErased was last given.
 func (s *Store) Erasures() keys.Erasures { return *cmp.Or(s.scrub.erasures.Load(), new(keys.Erasures)) }
@@ -162,7 +162,7 @@ func (s *Store) saveScrubbed(id uint64) {
 }
 
 func (s *Store) scrubFiles(set []*pb.Span) error {
-	for _, step := range []func([]*pb.Span) error{s.awaitDeletions, s.awaitMeta, s.scrubIndexes, s.scrubLog, s.scrubEngine, s.awaitBacklog} {
+	for _, step := range []func([]*pb.Span) error{s.awaitDeletions, s.awaitMeta, s.scrubChangeIndexes, s.scrubLog, s.scrubEngine, s.awaitBacklog} {
 		if err := step(set); err != nil {
 			return err
 		}
@@ -248,19 +248,19 @@ func (s *Store) awaitMeta([]*pb.Span) error {
 	})
 }
 
-// scrubIndexes looks again after each pass, since a split may have copied the chunks meanwhile.
-func (s *Store) scrubIndexes(set []*pb.Span) error {
+// scrubChangeIndexes looks again after each pass, since a split may have copied the chunks meanwhile.
+func (s *Store) scrubChangeIndexes(set []*pb.Span) error {
 	return s.poll(func() (string, error) {
-		ids, err := s.engine.IndexesWithValues(set)
+		ids, err := s.engine.ChangeIndexesWithValues(set)
 		if err != nil || len(ids) == 0 {
 			return "", err
 		}
 		return "is rebuilding its index of changes", s.awaitOnLoop(func() string {
 			for _, id := range ids {
 				if r := s.loop.replicas.byID[id]; r == nil {
-					s.loop.stripeFor(id).env.Batch.DropIndex(id)
+					s.loop.stripeFor(id).env.Batch.DropChangeIndex(id)
 				} else if !r.Stopped() {
-					r.Changes.DropIndex()
+					r.Changes.DropChangeIndex()
 				}
 			}
 			s.loop.commit()

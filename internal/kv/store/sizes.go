@@ -78,7 +78,7 @@ func sizesFor(cfg Config) sizes {
 // stripesPerCore lets cores that finish early take over from those with a hot range.
 const stripesPerCore = 2
 
-// stripesFor chooses the number of stripes for one life of a node. Nothing stored depends on it.
+// stripesFor chooses the number of stripes for one incarnation of a node. Nothing stored depends on it.
 func stripesFor(cfg Config) int {
 	switch {
 	case cfg.Stripes > 0:

@@ -126,7 +126,7 @@ func (s *snapshotReceiver) admitChunk(chunk *pb.SnapshotChunk) (*incoming, error
 		if s.space.room.cramped() {
 			data.Cramped()
 		} else {
-			data.BuildIndex(replica.IndexPlanner(&s.loop.shared.Window, s.sizes.indexChunk))
+			data.BuildChangeIndex(replica.ChangeIndexPlanner(&s.loop.shared.Window, s.sizes.indexChunk))
 		}
 		if desc.Id == pb.MetaRange {
 			s.expectMeta()
@@ -214,7 +214,7 @@ func (s *snapshotReceiver) install(in *incoming) (err error) {
 	}
 	records, err := s.commitSnapshot(in)
 	if err == nil {
-		records, err = in.data.StoreIndex(records)
+		records, err = in.data.StoreChangeIndex(records)
 	}
 	if s.cfg.Simulated {
 		sched.Sleep(s.ctx, s.rt, sched.Jitter(s.rt, simulatedInstall))

@@ -79,8 +79,8 @@ type Config struct {
 	MayQuote func(key, value []byte, all keys.Erasures) bool
 	// Fatal is told of a failure after which the store serves nothing.
 	Fatal func(error)
-	// NewLife is told that the node's memory may have gone back, so that it may already have used what it holds in reserve.
-	NewLife func()
+	// NewIncarnation is told that the node's memory may have gone back, so that it may already have used what it holds in reserve.
+	NewIncarnation func()
 	// NeighbourSilent, if set, is told when a neighbour has missed two heartbeats. It must not block.
 	NeighbourSilent func()
 	// Withheld, if set, returns for how much of a second the hypervisor has lately withheld the CPU. It must not block.
@@ -107,7 +107,7 @@ type Store struct {
 	state  consensus.NodeState
 	shared replica.Shared
 	leases *lease.Table
-	// boot identifies this life of the node.
+	// boot identifies this incarnation of the node.
 	boot uint64
 
 	indexed indexedPins // belongs to the caller of SetPolicy
@@ -155,14 +155,14 @@ func Open(cfg Config) (*Store, error) {
 		s.cfg.LastStop = nil
 	}
 	s.leases = s.newLeases()
-	s.SavedEpoch(cfg.Epoch) // only now that the last life's run record is void
+	s.SavedEpoch(cfg.Epoch) // only now that the last incarnation's run record is void
 	s.loop.leases, s.absences.leases, s.sender.backlog = s.leases, s.leases, s.absences.backlog
 	s.shared = replica.Shared{
 		Limits:   replica.Limits{PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found},
 		Registry: registry{s}, Rounds: order.Node{Oracle: cfg.Oracle}, Answers: cfg.Answers, Coordinator: cfg.Coordinator, Clock: cfg.Clock, Log: s.log,
 	}
 	s.openStripes()
-	s.takeRunTokens(lastRun)
+	s.takeRunRecordTokens(lastRun)
 	if err := s.load(); err != nil {
 		return nil, errors.Join(err, s.log.Close(), s.engine.Close())
 	}
@@ -215,7 +215,7 @@ func (s *Store) load() error {
 		by, err := replica.Tombstone(records[id])
 		if by != nil {
 			s.loop.replicas.tombstones[id] = by
-			s.shared.Tokens.Void(id) // the tombstone may be an older engine's, and the log a later member's
+			s.shared.RestartTokens.Void(id) // the tombstone may be an older engine's, and the log a later member's
 			s.dropLog(id)
 		} else if err == nil {
 			var r *replica.Replica
@@ -227,7 +227,7 @@ func (s *Store) load() error {
 			return fmt.Errorf("loading range %d: %w", id, err)
 		}
 	}
-	s.takeTokens(s.cfg.LastStop)
+	s.takeRestartTokens(s.cfg.LastStop)
 	return nil
 }
 

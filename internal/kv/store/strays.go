@@ -23,12 +23,12 @@ func (s *Store) answerStray(from *lease.Peer, m *pb.RangeMessage) {
 	if st.missing == nil {
 		st.missing, st.changes = map[uint64]time.Duration{}, map[uint64]*consensus.LoggedChanges{}
 	}
-	if m.Kind == pb.RangeMessage_RECALL {
+	if m.Kind == pb.RangeMessage_RESYNC {
 		log := s.log.Find(m.Range)
 		if log != nil && st.changes[m.Range] == nil {
 			st.changes[m.Range] = &consensus.LoggedChanges{}
 		}
-		s.send(outgoingOf(consensus.AnswerRecall(from, m, log, st.changes[m.Range], tombstone)))
+		s.send(outgoingOf(consensus.AnswerResync(from, m, log, st.changes[m.Range], tombstone)))
 		return
 	}
 	reply := consensus.Missing(m)

@@ -233,7 +233,7 @@ func (s *stripe) beginTicks() {
 
 // tick goes on with the round of ticks, if there is one.
 func (s *stripe) tick() {
-	share := s.newRation(ticking)
+	share := s.newSlice(ticking)
 	if s.unticked > 0 {
 		began := s.rt.Mono()
 		// Work that has been left for a later turn may need ticks once it is done.
@@ -255,10 +255,10 @@ func (s *stripe) meta() *replica.Replica {
 	return nil
 }
 
-// advance does the turn's Raft work. It leaves the rest for the next turn once its ration is spent or the stripes have copied many bytes, or
+// advance does the turn's Raft work. It leaves the rest for the next turn once its time slice is spent or the stripes have copied many bytes, or
 // large entries in several ranges would together hold up the heartbeats, and all be in memory at once.
 func (s *stripe) advance() {
-	l, before, share := s.loop, s.env.Batch.Written(), s.newRation(advancing)
+	l, before, share := s.loop, s.env.Batch.Written(), s.newSlice(advancing)
 	mayCopy := func() bool {
 		return l.log.EntryBytes()-l.logged+l.applied.Load()+s.env.Batch.Written()-before < s.sizes.turn
 	}
@@ -297,9 +297,9 @@ func (l *loop) allTold() bool {
 
 func (s *stripe) hasUntold() bool { return len(s.untold.replicas) > 0 }
 
-// tellReplicas has the replicas notice a change in the leases, for as long as a ration lasts.
+// tellReplicas has the replicas notice a change in the leases, for as long as a time slice lasts.
 func (s *stripe) tellReplicas() {
-	share := s.newRation(telling)
+	share := s.newSlice(telling)
 	s.untold.eachWhile(share.take, func(r *replica.Replica) bool {
 		r.Group().NoticePeers()
 		return false

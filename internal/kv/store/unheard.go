@@ -9,7 +9,7 @@ import (
 )
 
 // A packet's heartbeat is acted on in the turn that finds it. Its messages for the ranges go to their stripes, where they may wait for
-// a later ration, in order. To the protocol they are then only slow or, if too many wait, lost.
+// a later time slice, in order. To the protocol they are then only slow or, if too many wait, lost.
 
 // At most unheardBase messages wait, and unheardEach more for each replica.
 const unheardBase, unheardEach = 16 << 10, 4
@@ -125,9 +125,9 @@ func (l *loop) whenStored(f func()) {
 	}
 }
 
-// hearParcels gives messages to their replicas for as long as a ration lasts.
+// hearParcels gives messages to their replicas for as long as a time slice lasts.
 func (s *stripe) hearParcels() {
-	u, share, leases := &s.unheard, s.newRation(hearing), s.loop.leases
+	u, share, leases := &s.unheard, s.newSlice(hearing), s.loop.leases
 	heard := 0
 	defer func() {
 		u.parcels = slices.Delete(u.parcels, 0, heard)
@@ -154,8 +154,8 @@ func (s *stripe) hear(from *lease.Peer, d *delivery, m *pb.RangeMessage) {
 	if d.late && m.Kind == pb.RangeMessage_RAFT && len(m.Entries) > 0 {
 		return
 	}
-	if m.Kind == pb.RangeMessage_RECALL && !s.loop.leases.Recorded(lease.Life{Node: d.from, ID: d.boot}) {
-		return // the answer is a promise to refuse lower lives, and the question will be repeated
+	if m.Kind == pb.RangeMessage_RESYNC && !s.loop.leases.Recorded(lease.Incarnation{Node: d.from, ID: d.boot}) {
+		return // the answer is a promise to refuse lower incarnations, and the question will be repeated
 	}
 	if r := s.loop.replicas.byID[m.Range]; r != nil {
 		r.Group().Receive(from, m)

@@ -43,7 +43,7 @@ type Config struct {
 	Logger  *slog.Logger
 	// Local serves a request on this node's own replica, once. It must not block.
 	Local func(*pb.Request, func(*pb.Response))
-	// Rounds, if set, is also told of each commit that its home has held back until it was covered. The node need not do so again.
+	// Rounds, if set, is also told of each commit that its home has held back until it was quorum-acked. The node need not do so again.
 	Rounds Rounds
 	// DecideFence returns how to resolve an overdue fence, without spans. It aborts the attempt if that has no outcome.
 	DecideFence func(context.Context, *pb.Lock) (*pb.Resolve, error)
@@ -67,7 +67,6 @@ type Coordinator struct {
 	heat     heat
 	clearing clearing
 	fences   fencePushes
-	holds    holdRounds
 	cancels  cancels
 
 	// running counts the transactions that have not been answered.
@@ -170,10 +169,10 @@ func respond(result *pb.TxnResult, err error) *pb.Response {
 	return pb.TxnResponse(result)
 }
 
-// answerCovered gives a member the result that a group's home has sent.
-func (c *Coordinator) answerCovered(m *member, result *pb.TxnResult) {
+// answerQuorumAcked gives a member the result that a group's home has sent.
+func (c *Coordinator) answerQuorumAcked(m *member, result *pb.TxnResult) {
 	if result.GetAt() > result.GetReadAt() && c.cfg.Rounds != nil {
-		c.cfg.Rounds.NoteCovered(result.At)
+		c.cfg.Rounds.NoteQuorumAcked(result.At)
 	}
 	m.answer(respond(result, nil))
 }

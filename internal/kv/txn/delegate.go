@@ -24,7 +24,7 @@ func (c *Coordinator) delegate(m *member, to []byte) {
 			case len(result.LeftOut) == 0:
 				c.heat.learn([]*member{m}, keys.All(), result.Heat)
 				c.clearing.contended.note(c.rt.Mono(), result.Contended...)
-				c.answerCovered(m, result.Results[0])
+				c.answerQuorumAcked(m, result.Results[0])
 			case result.LeftOut[0].Error != nil:
 				m.answer(pb.Failure(result.LeftOut[0].Error))
 			default:

@@ -26,7 +26,7 @@ func (c *Coordinator) Forward(t *pb.Txn, deadline time.Duration, done func(*pb.R
 		if forgetRenewals(); err != nil {
 			done(pb.Failure(forSender(err)))
 		} else {
-			c.answerCovered(m, response.GetTxn())
+			c.answerQuorumAcked(m, response.GetTxn())
 		}
 	})
 }

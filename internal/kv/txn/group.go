@@ -48,12 +48,6 @@ type group struct {
 	unresolved atomic.Bool
 	// again are the members to queue once this group's resolves are on their way.
 	again []*member
-	// room has what a group of one transfer needs, so that it is one allocation.
-	room struct {
-		decision pb.Decision
-		txns     [2]*pb.Txn
-		shares   [1]share
-	}
 }
 
 // share is a range that a group prepares, and its answer.
@@ -77,12 +71,11 @@ func (c *Coordinator) startGroup(q *queue) {
 	first := members[0]
 	g := &group{Coordinator: c, queue: q, members: members, began: c.rt.Mono(), deadline: q.until, age: keys.Age(first.txn), inPlace: first.alone}
 	var allowed time.Duration
-	g.txns = slices.Grow(g.room.txns[:0], len(members))
+	g.txns = make([]*pb.Txn, 0, len(members))
 	for _, m := range members {
 		g.txns, g.age, g.round, allowed = append(g.txns, m.txn), min(g.age, keys.Age(m.txn)), max(g.round, m.round), max(allowed, m.allowed)
 	}
-	g.decision = &g.room.decision
-	*g.decision = pb.Decision{Id: c.newID(), Anchor: first.home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
+	g.decision = &pb.Decision{Id: c.newID(), Anchor: first.home, KeepUntil: c.clock.Now() + allowed.Microseconds()}
 	switch {
 	case g.inPlace:
 		c.aside(members, g.runInPlace)
@@ -99,7 +92,7 @@ func (c *Coordinator) startGroup(q *queue) {
 		g.awaited = first.awaited
 	}
 	g.urgent = len(members) > 1 || q.clearing || g.awaited != nil || c.heat.locksBusy(first.txn, q.ranges[0])
-	g.shares = slices.Grow(g.room.shares[:0], len(q.ranges)-1)[:len(q.ranges)-1]
+	g.shares = make([]share, len(q.ranges)-1)
 	g.unanswered.Store(int32(len(g.shares)) + 1)
 	for i, bounds := range q.ranges[1:] {
 		g.shares[i].span = g.hull(bounds)
@@ -117,25 +110,17 @@ func (g *group) prepare(s *share) {
 			s.asked++
 		}
 	}
-	m := &struct {
-		op      pb.Request_Prepare
-		prepare pb.Prepare
-		lock    pb.Lock
-		group   pb.Group
-		spans   [1]*pb.Span
-	}{lock: pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor}, spans: [1]*pb.Span{s.span}}
-	m.op.Prepare, m.lock.Spans = &m.prepare, m.spans[:]
-	m.prepare.Lock, m.prepare.Holding, m.prepare.Group = &m.lock, len(g.shares) > 1, g.part(&m.group, s.span, txns)
-	g.starter.Start(&pb.Request{Op: &m.op}, g.deadline, func(response *pb.Response, err error) {
+	lock := &pb.Lock{Id: d.Id, Deadline: d.KeepUntil, Age: g.age, Anchor: d.Anchor, Spans: []*pb.Span{s.span}}
+	prepare := &pb.Prepare{Lock: lock, Holding: len(g.shares) > 1, Group: g.part(s.span, txns)}
+	g.starter.Start(&pb.Request{Op: &pb.Request_Prepare{Prepare: prepare}}, g.deadline, func(response *pb.Response, err error) {
 		s.result, s.err = response.GetPrepare().GetGroup(), err
 		g.prepared()
 	})
 }
 
-// part fills in one range's share of the group, and returns it.
-func (g *group) part(part *pb.Group, span *pb.Span, txns []*pb.Txn) *pb.Group {
-	*part = pb.Group{Members: txns, Span: span, Awaited: g.awaited, Age: g.age, Urgent: g.urgent, Clearing: g.queue.clearing}
-	return part
+// part returns one range's share of the group.
+func (g *group) part(span *pb.Span, txns []*pb.Txn) *pb.Group {
+	return &pb.Group{Members: txns, Span: span, Awaited: g.awaited, Age: g.age, Urgent: g.urgent, Clearing: g.queue.clearing}
 }
 
 // txnsFor returns the members as a range is to prepare them. Where there are several such ranges, each gets only its part,
@@ -220,16 +205,11 @@ func (g *group) prepared() {
 			txns[i] = absent
 		}
 	}
-	m := &struct {
-		op     pb.Request_Commit
-		commit pb.Commit
-		group  pb.Group
-	}{commit: pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared}}
-	m.op.Commit, m.commit.Group = &m.commit, g.part(&m.group, g.hull(g.queue.ranges[0]), txns)
-	m.group.Locked = locked
+	commit := &pb.Commit{Id: d.Id, Anchor: d.Anchor, Deadline: d.KeepUntil, Prepared: d.Prepared, Group: g.part(g.hull(g.queue.ranges[0]), txns)}
+	commit.Group.Locked = locked
 	g.afterRound(g.round, min(g.deadline, g.rt.Mono()+stuckAfter), func(late error) {
 		if late == nil {
-			g.starter.Start(&pb.Request{Op: &m.op}, g.deadline, g.committed)
+			g.starter.Start(&pb.Request{Op: &pb.Request_Commit{Commit: commit}}, g.deadline, g.committed)
 			return
 		}
 		// The senders try again, and the anchor then has them wait for the timekeepers before they take any lock.
@@ -296,7 +276,7 @@ func (g *group) committed(response *pb.Response, err error) {
 	g.hear(g.queue.ranges[0], result)
 	for i, m := range g.members {
 		if m != nil {
-			g.answerCovered(m, result.Results[i])
+			g.answerQuorumAcked(m, result.Results[i])
 		}
 	}
 	g.end()

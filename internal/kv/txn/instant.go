@@ -31,7 +31,7 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 	age, distance := c.clock.Now(), time.Duration(0)
 	wide := wideRead{Coordinator: c, age: age}
 	// Each try holds writers off the ranges that answer, so one that keeps failing must not keep coming.
-	for pause, failures := 2*time.Millisecond, 0; ; pause, failures = min(2*pause, longestPause), failures+1 {
+	for pause := 2 * time.Millisecond; ; pause = min(2*pause, longestPause) {
 		d, err := c.router.Divide(ctx, in.Spans)
 		if err != nil {
 			return 0, err
@@ -44,9 +44,9 @@ func (c *Coordinator) Instant(ctx context.Context, in *pb.Instant) (int64, error
 		}
 		var at int64
 		if d.Ranges > keys.MaxCurrentRanges || c.cfg.Simulated && age%4 == 0 {
-			at, err = wide.try(ctx, d, failures, &distance)
+			at, err = wide.try(ctx, d, &distance)
 		} else {
-			at, err = c.freezeInRound(ctx, &reader{spans: in.Spans, ranges: d.Ranges, failures: failures, age: age}, &distance)
+			at, err = c.freeze(ctx, in.Spans, age, &distance)
 		}
 		overtaken := pb.Is(err, pb.Code_CONFLICT) || pb.Is(err, pb.Code_WRONG_RANGE)
 		if !overtaken {

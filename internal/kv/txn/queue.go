@@ -81,11 +81,6 @@ type queue struct {
 	waiting, backlog []*member
 	// until is the deadline of that group.
 	until time.Duration
-	// room is for the usual queue, which has one member and two ranges.
-	room struct {
-		ranges  [2]*pb.Span
-		waiting [1]*member
-	}
 }
 
 // queues has those with a group under way.
@@ -194,8 +189,7 @@ func (qs *queues) join(m *member, ranges []*pb.Span) *queue {
 		q.waiting = append(q.waiting, m)
 		return nil
 	}
-	q := &queue{name: string(name), clearing: m.clears, until: m.deadline}
-	q.ranges, q.waiting = append(q.room.ranges[:0], ranges...), append(q.room.waiting[:0], m)
+	q := &queue{name: string(name), clearing: m.clears, ranges: slices.Clone(ranges), waiting: []*member{m}, until: m.deadline}
 	qs.byName[q.name] = q
 	return q
 }

@@ -107,13 +107,7 @@ func (c *Coordinator) finish(ctx context.Context, d *pb.Decision) error {
 }
 
 func resolving(id *pb.LockID, span *pb.Span, outcome *pb.Outcome) *pb.Request {
-	m := &struct {
-		op      pb.Request_Resolve
-		resolve pb.Resolve
-		spans   [1]*pb.Span
-	}{resolve: pb.Resolve{Id: id, Outcome: outcome}, spans: [1]*pb.Span{span}}
-	m.op.Resolve, m.resolve.Spans = &m.resolve, m.spans[:]
-	return &pb.Request{Op: &m.op}
+	return &pb.Request{Op: &pb.Request_Resolve{Resolve: &pb.Resolve{Id: id, Outcome: outcome, Spans: []*pb.Span{span}}}}
 }
 
 func forgetting(d *pb.Decision) *pb.Request {

@@ -16,7 +16,7 @@ type Rounds interface {
 	Heard() (round uint64, err error)
 	AwaitRound(ctx context.Context, round uint64) error
 	Small() bool
-	NoteCovered(at int64)
+	NoteQuorumAcked(at int64)
 }
 
 // errSmall sends a transaction back to its anchor, where it will wait for its range's quorum too.

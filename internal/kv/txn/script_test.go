@@ -50,7 +50,7 @@ type script struct {
 
 func (s *script) Heard() (uint64, error) { return s.heard, nil }
 func (s *script) Small() bool            { return s.small }
-func (*script) NoteCovered(int64)        {}
+func (*script) NoteQuorumAcked(int64)    {}
 
 func (s *script) AwaitRound(ctx context.Context, round uint64) error {
 	for s.heard < round {

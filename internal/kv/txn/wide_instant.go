@@ -45,7 +45,7 @@ type writtenPart struct {
 }
 
 // try is freeze for any number of ranges.
-func (w *wideRead) try(ctx context.Context, d *route.Division, failures int, distance *time.Duration) (int64, error) {
+func (w *wideRead) try(ctx context.Context, d *route.Division, distance *time.Duration) (int64, error) {
 	since := w.clock.Now()
 	written, err := w.survey(ctx, d, w.age-lately.Microseconds(), since)
 	if err != nil {
@@ -61,8 +61,7 @@ func (w *wideRead) try(ctx context.Context, d *route.Division, failures int, dis
 	}
 	at := since
 	if held = keys.Normalize(held); len(held) > 0 {
-		r := &reader{spans: held, ranges: min(len(written), keys.MaxCurrentRanges), failures: failures, age: w.age}
-		if at, err = w.freezeInRound(ctx, r, distance); err != nil {
+		if at, err = w.freeze(ctx, held, w.age, distance); err != nil {
 			return 0, err
 		}
 	}

@@ -38,7 +38,7 @@ func (s *Sender) Next(at int64, idle func() []*pb.ClosedRange) *pb.ClosedSet {
 	return m
 }
 
-// Set is a follower's side of the stream from one life of one neighbour.
+// Set is a follower's side of the stream from one incarnation of one neighbour.
 type Set struct {
 	sequence uint64
 	synced   bool
@@ -50,7 +50,7 @@ type Set struct {
 // Synced reports whether the set is whole. If not, the sender must be asked to resend.
 func (s *Set) Synced() bool { return s.synced }
 
-// Reset empties the set for a new life of the neighbour.
+// Reset empties the set for a new incarnation of the neighbour.
 func (s *Set) Reset() { *s = Set{generation: s.generation + 1} }
 
 // Receive takes a message, passing its changes to change, which must call Tracker.Update.

@@ -38,14 +38,6 @@ func (g *Group) Acknowledged() uint64 {
 	return index
 }
 
-// AcknowledgedBy returns the index up to which a member has acknowledged this leader's log.
-func (g *Group) AcknowledgedBy(member uint64) uint64 {
-	if f := g.other(member); f != nil {
-		return f.match
-	}
-	return 0
-}
-
 // NewBackfill returns an append from this leader to a voter, to be given the committed entries after an index, or nil if it is to get none.
 func (g *Group) NewBackfill(to, after uint64) *pb.RangeMessage {
 	if f := g.other(to); !g.Leading() || f == nil || !f.voter || g.Cramped(NodeOf(to)) {
@@ -56,11 +48,11 @@ func (g *Group) NewBackfill(to, after uint64) *pb.RangeMessage {
 
 // Backfill takes such an append, and reports whether it is from the leader that this replica follows.
 //
-// The append arrives in a request and not in a packet, so nothing says which life of its sender made it, or how long ago.
-// That is safe only because its entries are committed, and so are the same in every life. For the same reason it must
+// The append arrives in a request and not in a packet, so nothing says which incarnation of its sender made it, or how long ago.
+// That is safe only because its entries are committed, and so are the same in every incarnation. For the same reason it must
 // not renew the replica's support for that leader.
 func (g *Group) Backfill(m *pb.RangeMessage) bool {
-	if g.raw == nil || !g.recall.admitted || g.state != raft.StateFollower || m.To != g.id || m.From != g.lead || m.Term != g.term {
+	if g.raw == nil || !g.resync.admitted || g.state != raft.StateFollower || m.To != g.id || m.From != g.lead || m.Term != g.term {
 		return false
 	}
 	if len(m.Entries) > 0 {

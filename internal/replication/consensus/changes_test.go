@@ -61,7 +61,7 @@ func TestWaitingReplicaReadsItsLogOnce(t *testing.T) {
 	r.log.Release(2 + entries)
 	allocations := testing.AllocsPerRun(10, func() {
 		r.wantAwaits(2, 3)
-		r.deliver(&pb.RangeMessage{Kind: pb.RangeMessage_RECALL, From: member(2)})
+		r.deliver(&pb.RangeMessage{Kind: pb.RangeMessage_RESYNC, From: member(2)})
 		r.leaving()
 	})
 	if allocations > entries/10 {

@@ -210,7 +210,7 @@ func (g *Group) mayStand() bool {
 
 // mayElect reports whether a restart leaves this replica free to choose a candidate whose log ends at last.
 func (g *Group) mayElect(last position) bool {
-	return g.recall.admitted && g.env.Leases.Uptime() >= lease.Quiet && !last.before(g.floor())
+	return g.resync.admitted && g.env.Leases.Uptime() >= lease.Quiet && !last.before(g.floor())
 }
 
 // mayVote decides whether Raft is to see a request for a vote or a pre-vote.
@@ -229,7 +229,7 @@ func (g *Group) mayVote(m *pb.RangeMessage) bool {
 		g.withdraw()
 	}
 	last := position{m.LogTerm, m.Index}
-	if !g.mayElect(last) || binding && m.Term <= g.recall.term {
+	if !g.mayElect(last) || binding && m.Term <= g.resync.term {
 		return false
 	}
 	if m.Term > g.term && !last.before(lastOf(g.log)) {

@@ -40,7 +40,7 @@ type Env struct {
 
 // NodeState is the condition of the whole node. The store sets it, and groups only read it.
 type NodeState struct {
-	// Trust is an operator's word for this life of the node, or nil: see recall.go.
+	// Trust is an operator's word for this incarnation of the node, or nil: see resync.go.
 	Trust *pb.Trust
 	// TrustedAt is when that was last given.
 	TrustedAt time.Duration
@@ -100,7 +100,7 @@ type Group struct {
 	others   []*follower
 	voters   *lease.Voters
 	changes  LoggedChanges
-	recall   recall
+	resync   resync
 	stuck    stuck
 	relay    relay
 	election election
@@ -115,10 +115,10 @@ func (p position) before(q position) bool {
 }
 
 // New returns a member's group, stopped.
-func New(env *Env, owner Owner, member *pb.Member, token Token) *Group {
+func New(env *Env, owner Owner, member *pb.Member, token RestartToken) *Group {
 	g := &Group{env: env, owner: owner, id: ID(member)}
-	g.Recall(token)
-	g.recall.admitted = member.Born == env.Leases.Life()
+	g.Resync(token)
+	g.resync.admitted = member.Born == env.Leases.Incarnation()
 	return g
 }
 
@@ -133,7 +133,7 @@ func (g *Group) Start(log *raftlog.Group, desc *pb.Range, applied uint64) {
 	g.owner.Wake()
 }
 
-// Stop silences the group, for good or until the next Start. Its support and its recall stand.
+// Stop silences the group, for good or until the next Start. Its support and its resync stand.
 func (g *Group) Stop() {
 	g.raw, g.state, g.lead = nil, raft.StateFollower, 0
 	g.setOthers(nil)
@@ -143,7 +143,7 @@ func (g *Group) Stop() {
 func (g *Group) SetRange(desc *pb.Range) {
 	g.desc = desc
 	g.setOthers(desc.Members)
-	g.hearLives(desc)
+	g.hearIncarnations(desc)
 	if g.raw != nil {
 		g.raw.setRange(desc)
 	}
@@ -168,10 +168,10 @@ func (g *Group) Tick(covered bool) (awake bool) {
 	}
 	g.NoticePeers()
 	g.saveOwnCommit()
-	awake = g.tickRecall()
+	awake = g.tickResync()
 	g.tickRelay()
 	switch {
-	case !g.recall.admitted:
+	case !g.resync.admitted:
 		return true
 	case g.state == raft.StateLeader:
 		return g.tickLeader() || awake

@@ -13,7 +13,7 @@ func (g *Group) pass(lag time.Duration) {
 	leases := g.env.Leases
 	leases.Advance(g.now() + lease.Interval)
 	for _, p := range leases.Peers() {
-		leases.Receive(p, 1, &pb.Heartbeat{Sent: int64(g.now()), EchoBoot: leases.Life(), Lag: int64(lag)})
+		leases.Receive(p, 1, &pb.Heartbeat{Sent: int64(g.now()), EchoBoot: leases.Incarnation(), Lag: int64(lag)})
 	}
 }
 
@@ -67,7 +67,7 @@ func TestReplicaInTheQueueCostsNothing(t *testing.T) {
 	}
 }
 
-// A peer's next life numbers its promises afresh.
+// A peer's next incarnation numbers its promises afresh.
 func TestSupportEndsBeforeTheGroupHasNoticed(t *testing.T) {
 	g := leaderless(t, 1, nil, 0, new([]*pb.RangeMessage))
 	f, other := g.otherOn(2), g.otherOn(3)

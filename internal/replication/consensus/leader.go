@@ -28,7 +28,7 @@ type follower struct {
 	// backed is the epoch of the promise under which it last supported this leader. Env.peerChanges was backedAt then.
 	backed, backedAt uint64
 	match            uint64 // the highest index that it has acknowledged
-	// joined is the log's last index when that support began. No earlier life of the follower had more.
+	// joined is the log's last index when that support began. No earlier incarnation of the follower had more.
 	joined uint64
 	// owed is the log's last index at the previous beat. A follower still short of it needs a probe.
 	owed uint64
@@ -113,7 +113,7 @@ func (g *Group) Lease() (bound int64, ok bool) {
 	if g.state != raft.StateLeader || g.tenure.resigned != 0 {
 		return 0, false
 	}
-	bound = min(g.env.Leases.Ceiling(), reached(g.desc, func(node uint32) int64 {
+	bound = min(g.env.Leases.ClockBound(), reached(g.desc, func(node uint32) int64 {
 		if node == g.env.Node {
 			return math.MaxInt64
 		}
@@ -193,7 +193,7 @@ func (g *Group) Supported(node uint32) bool {
 	return f.match+nearly >= g.applied || f.reachedAt != 0 && g.now()-f.reachedAt <= 3*f.peer.RoundTrip
 }
 
-// Behind returns the voters that have not shown this leader, in their present lives, that they have all that they ever had.
+// Behind returns the voters that have not shown this leader, in their present incarnations, that they have all that they ever had.
 func (g *Group) Behind() (nodes []uint32) {
 	for _, f := range g.others {
 		if f.voter && (f.peer.Backs(f.epoch()) == 0 || f.match < f.joined) {

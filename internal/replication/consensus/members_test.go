@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Leases and recall count quorums for themselves, and are safe only if Raft would count the same ones.
+// Leases and resync count quorums for themselves, and are safe only if Raft would count the same ones.
 func TestQuorumsAreRafts(t *testing.T) {
 	for voters := uint32(1); voters <= 5; voters++ {
 		for _, swap := range []*pb.Swap{nil, {In: 1, Out: voters + 1}} {

@@ -29,7 +29,7 @@ func (f *follower) epoch() uint64 {
 
 // NoticePeers acts on the promises that have changed since its last call. Until then a leader may be in the closed set without a lease.
 //
-// What an earlier life of a peer acknowledged or voted for goes on counting. If its disk has gone
+// What an earlier incarnation of a peer acknowledged or voted for goes on counting. If its disk has gone
 // back, it learns as much from this node before it is admitted again.
 func (g *Group) NoticePeers() {
 	since := g.noticed
@@ -41,7 +41,7 @@ func (g *Group) NoticePeers() {
 	if !supportChanged && !slices.ContainsFunc(g.others, func(f *follower) bool { return f.peer.Changed > since }) {
 		return
 	}
-	g.recall.next, g.tenure.nextBeat = min(g.recall.next, g.now()), min(g.tenure.nextBeat, g.now()) // a replica that needs answers is awake
+	g.resync.next, g.tenure.nextBeat = min(g.resync.next, g.now()), min(g.tenure.nextBeat, g.now()) // a replica that needs answers is awake
 	switch {
 	case g.state == raft.StateLeader:
 		g.owner.Wake()

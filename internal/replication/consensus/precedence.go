@@ -9,7 +9,7 @@ import (
 
 // Nodes never start at the same moment, and the first of each range to be ready would win it. Some nodes would then lead
 // every range that they hold, and others none. So each range has a favourite, which all its replicas work out alike.
-// Until a replica has known a leader in this life, it leaves the election to the favourite for a while.
+// Until a replica has known a leader in this incarnation, it leaves the election to the favourite for a while.
 //
 // Only the first campaign is put off. The replica votes as usual, and stands at once if the favourite turns out to lack entries.
 
@@ -53,7 +53,7 @@ func (g *Group) givesWay() bool {
 	switch f := g.otherOn(favourite(g.desc)); {
 	case f == nil || f.peer.Reluctant || f.peer.Room != pb.Room_AMPLE:
 		p.over = true
-	case g.env.Leases.Ceiling() == 0 && g.env.Leases.Uptime() < patience:
+	case g.env.Leases.ClockBound() == 0 && g.env.Leases.Uptime() < patience:
 		p.met = 0 // no leader can keep a lease before the nodes know the time
 	case p.met != 0:
 		p.over = g.overdue(p.met + favouriteLead)

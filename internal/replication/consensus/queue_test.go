@@ -14,7 +14,7 @@ func (g *Group) passBehind(queue time.Duration) {
 	leases.Advance(g.now() + lease.Interval)
 	for _, p := range leases.Peers() {
 		pace := &pb.Pace{Returned: int64(g.now() - time.Millisecond - queue)}
-		leases.Receive(p, 1, &pb.Heartbeat{Sent: int64(g.now()), EchoBoot: leases.Life(), Pace: pace})
+		leases.Receive(p, 1, &pb.Heartbeat{Sent: int64(g.now()), EchoBoot: leases.Incarnation(), Pace: pace})
 	}
 }
 

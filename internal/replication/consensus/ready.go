@@ -125,8 +125,8 @@ func (g *Group) send(m *pb.RangeMessage) {
 		if kind == raftpb.MsgHeartbeatResp {
 			break
 		}
-		if g.nameLives(m); len(g.unapplied()) > 0 {
-			m.Descriptors = []*pb.Range{g.describeLives()}
+		if g.nameIncarnations(m); len(g.unapplied()) > 0 {
+			m.Descriptors = []*pb.Range{g.describeIncarnations()}
 		}
 	default:
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/replication/lease"
 )
 
-// Receive takes a message from the newest life of a peer.
+// Receive takes a message from the newest incarnation of a peer.
 func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 	if g.raw == nil {
 		return
@@ -24,13 +24,13 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		g.owner.Outgrown()
 		return
 	}
-	if len(m.Descriptors) > 0 && !g.hearLives(m.Descriptors[0]) {
+	if len(m.Descriptors) > 0 && !g.hearIncarnations(m.Descriptors[0]) {
 		return // it will be repeated
 	}
 	g.owner.Wake()
 	switch {
-	case m.Kind == pb.RangeMessage_RECALL:
-		g.hearRecall(peer, m)
+	case m.Kind == pb.RangeMessage_RESYNC:
+		g.hearResync(peer, m)
 	case m.Kind == pb.RangeMessage_WITNESS:
 		g.hearAnswer(peer.Node, m)
 	case m.Kind == pb.RangeMessage_REMOVED:
@@ -40,7 +40,7 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		}
 	case Excludes(g.desc, m.From):
 		g.post(&pb.RangeMessage{Kind: pb.RangeMessage_REMOVED, To: m.From, Descriptors: []*pb.Range{g.desc}})
-	case m.Kind == pb.RangeMessage_FETCH: // addressed, like a RECALL, to whichever replica the node has
+	case m.Kind == pb.RangeMessage_FETCH: // addressed, like a RESYNC, to whichever replica the node has
 		g.hearFetch(m)
 	case m.To != g.id:
 		// For a later member, the reply draws a snapshot that replaces this outdated one. An earlier member may have led, and a
@@ -57,10 +57,10 @@ func (g *Group) Receive(peer *lease.Peer, m *pb.RangeMessage) {
 		g.hearPoke(m)
 	case m.Kind == pb.RangeMessage_RELAY:
 		g.relay.received = m
-	case g.recall.admitted:
+	case g.resync.admitted:
 		g.receiveRaft(peer, m)
-	case !slices.Contains(g.recall.callers, peer.Node):
-		g.recall.callers = append(g.recall.callers, peer.Node)
+	case !slices.Contains(g.resync.callers, peer.Node):
+		g.resync.callers = append(g.resync.callers, peer.Node)
 	}
 }
 

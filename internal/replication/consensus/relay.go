@@ -29,11 +29,11 @@ type relay struct {
 }
 
 // tickRelay asks everyone whose log can stand between this replica and a leader: the members, who
-// vote by their logs, and those who have answered its recall, by whose logs this replica votes.
+// vote by their logs, and those who have answered its resync, by whose logs this replica votes.
 func (g *Group) tickRelay() {
 	r := &g.relay
 	switch {
-	case g.Led() || !g.recall.admitted:
+	case g.Led() || !g.resync.admitted:
 		r.next = 0
 	case r.next == 0:
 		r.next = g.now() + fetchAfter
@@ -44,7 +44,7 @@ func (g *Group) tickRelay() {
 				g.fetch(NodeOf(f.id), lastOf(g.log))
 			}
 		}
-		for _, a := range g.recall.answers {
+		for _, a := range g.resync.answers {
 			if g.otherOn(a.node) == nil {
 				g.fetch(a.node, lastOf(g.log))
 			}
@@ -62,7 +62,7 @@ func (g *Group) fetch(node uint32, after position) {
 // Only a member that is leaving may have the last copy and no other way to pass it on.
 func (g *Group) hearFetch(m *pb.RangeMessage) {
 	after, last := position{m.LogTerm, m.Index}, lastOf(g.log)
-	if node := NodeOf(m.From); !g.Led() && g.recall.admitted && last.before(after) && g.otherOn(node) == nil {
+	if node := NodeOf(m.From); !g.Led() && g.resync.admitted && last.before(after) && g.otherOn(node) == nil {
 		// It has the better log, by which a restarted voter may go, and tickRelay does not ask a member whose addition is unapplied here.
 		g.fetch(node, last)
 	}
@@ -97,7 +97,7 @@ func (g *Group) latestUpTo(p position) (latest position, ok bool) {
 func (g *Group) adopt() {
 	m := g.relay.received
 	g.relay.received = nil
-	if len(m.GetEntries()) == 0 || g.Led() || !g.recall.admitted || m.Term < lastOf(g.log).term {
+	if len(m.GetEntries()) == 0 || g.Led() || !g.resync.admitted || m.Term < lastOf(g.log).term {
 		return
 	}
 	previous, first, last := position{m.LogTerm, m.Index}, m.Entries[0], m.Entries[len(m.Entries)-1]

@@ -65,7 +65,7 @@ func leaderless(t *testing.T, node uint32, l terms, committed int, wire *[]*pb.R
 		NodeState: &NodeState{}, Node: node, Leases: lease.NewTable(hlc.New(stoppedClock{}), 1, time.Hour, func(*lease.Peer) {}),
 		Random: func() uint64 { return 0 }, AfterSync: func(f func()) { f() },
 		Send: func(m *pb.RangeMessage) { *wire = append(*wire, m) },
-	}, idleOwner{}, &pb.Member{Node: node, Born: 1}, Token{})
+	}, idleOwner{}, &pb.Member{Node: node, Born: 1}, RestartToken{})
 	g.Start(log, desc, 1)
 	g.election.precedence.over = true
 	return g

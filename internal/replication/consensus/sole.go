@@ -8,7 +8,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// A sole voter has nobody to recall from, and its disk may be a copy from before the range gained more. It asks every node
+// A sole voter has nobody to resync from, and its disk may be a copy from before the range gained more. It asks every node
 // that it knows of, since one may tell it so. But the later voters may all be nodes that the disk never knew, so no answer
 // shows the opposite. It is admitted only on an operator's word, or if its node knows that the cluster cannot have grown.
 //
@@ -17,7 +17,7 @@ import (
 
 // AwaitsTrust reports whether the replica is a sole voter that only an operator can admit.
 func (g *Group) AwaitsTrust() bool {
-	if g.recall.admitted || g.env.Trust != nil || len(g.otherVoters()) > 0 {
+	if g.resync.admitted || g.env.Trust != nil || len(g.otherVoters()) > 0 {
 		return false
 	}
 	_, mayHaveGrown := g.env.Others()

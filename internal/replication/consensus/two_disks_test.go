@@ -56,10 +56,10 @@ func TestWhenFollowersStandInForTheLeadersDisk(t *testing.T) {
 		between func(*trio)
 		commits bool
 	}{
-		"both have the entry":      {between: func(*trio) {}, commits: true},
-		"C knows B's present life": {between: func(r *trio) { r.c.env.Leases.HearOf(lease.Life{Node: 2, ID: 1}) }, commits: true},
-		"only B has it":            {between: func(r *trio) { r.wire = nil }},
-		"C knows a later life":     {between: func(r *trio) { r.c.env.Leases.HearOf(lease.Life{Node: 2, ID: 2}) }},
+		"both have the entry":             {between: func(*trio) {}, commits: true},
+		"C knows B's present incarnation": {between: func(r *trio) { r.c.env.Leases.HearOf(lease.Incarnation{Node: 2, ID: 1}) }, commits: true},
+		"only B has it":                   {between: func(r *trio) { r.wire = nil }},
+		"C knows a later incarnation":     {between: func(r *trio) { r.c.env.Leases.HearOf(lease.Incarnation{Node: 2, ID: 2}) }},
 		"C knows other members": {between: func(r *trio) {
 			r.c.SetRange(&pb.Range{Id: 2, Members: []*pb.Member{{Node: 1}, {Node: 4}, {Node: 3}}})
 		}},

@@ -48,7 +48,7 @@ func (t *Table) Stamp(p *Peer, packet *pb.Packet) {
 	}
 }
 
-// Hear takes the echo from a packet of the peer's newest life.
+// Hear takes the echo from a packet of the peer's newest incarnation.
 func (t *Table) Hear(p *Peer, packet *pb.Packet) {
 	e := &p.echoes
 	if packet.Turn < e.heard {

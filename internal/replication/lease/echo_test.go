@@ -46,7 +46,7 @@ func TestEchoAfterALapseConfirmsNothing(t *testing.T) {
 	}
 }
 
-func TestEchoOfAnotherLifeConfirmsNothing(t *testing.T) {
+func TestEchoOfAnotherIncarnationConfirmsNothing(t *testing.T) {
 	leader, follower := connected(t)
 	carry(leader, follower)
 	p := follower.packet()

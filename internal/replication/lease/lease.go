@@ -30,9 +30,9 @@ const (
 	// Duration is how long a promise this node asks for, and so how long its ranges wait if it dies.
 	Duration = 600 * time.Millisecond
 	// Longest is the longest promise that any version of Ebb gives. It must never be lowered:
-	// the earlier life of a node, and its neighbours, may be of an earlier version.
+	// the earlier incarnation of a node, and its neighbours, may be of an earlier version.
 	Longest = 800 * time.Millisecond
-	// Quiet is how long after it starts a node must assume that an earlier life's promises stand,
+	// Quiet is how long after it starts a node must assume that an earlier incarnation's promises stand,
 	// and that physical time has not yet passed their bounds.
 	Quiet = Longest + Longest/10
 	// trusted is how long the asker relies on a promise. The rest allows for monotonic clocks
@@ -61,25 +61,25 @@ type Table struct {
 	echoedByMajority uint64
 	// stalled is when this node last woke from a stall.
 	stalled time.Duration
-	// ceiling is on disk, and no bound asked for or promised is above it.
-	ceiling int64
+	// clockBound is on disk, and no bound asked for or promised is above it.
+	clockBound int64
 	// promised is the highest bound that this process has asked for or promised.
 	promised int64
 	// owed is the highest bound promised before NewLife, which the clock must pass before Quiet ends, or 0.
 	owed int64
 
 	// mu guards the rest, and each peer's Shared and votesIn.
-	mu     *sync.Mutex
-	byNode map[uint32]*Peer
-	peers  []*Peer
-	lives  succession
+	mu           *sync.Mutex
+	byNode       map[uint32]*Peer
+	peers        []*Peer
+	incarnations succession
 }
 
 // NewTable returns the table of a process that started at now and calls itself boot.
 func NewTable(clock *hlc.Clock, boot uint64, now time.Duration, changed func(*Peer)) *Table {
 	return &Table{
 		clock: clock, boot: boot, changed: changed, started: now, now: now, mu: new(sync.Mutex), byNode: map[uint32]*Peer{},
-		lives: succession{highest: map[uint32]uint64{}, recorded: map[uint32]uint64{}},
+		incarnations: succession{highest: map[uint32]uint64{}, recorded: map[uint32]uint64{}},
 	}
 }
 
@@ -89,17 +89,17 @@ func (t *Table) Now() time.Duration { return t.now }
 // Uptime returns the time since the process started.
 func (t *Table) Uptime() time.Duration { return t.now - t.started }
 
-// Ceiling returns the highest bound that this node may rely on: one that a restart would honour.
+// ClockBound returns the highest bound that this node may rely on: one that a restart would honour.
 // It is 0 until the node knows the time, so that it holds no lease and stamps nothing before then.
-func (t *Table) Ceiling() int64 {
+func (t *Table) ClockBound() int64 {
 	if t.clock.IsSet() {
-		return t.ceiling
+		return t.clockBound
 	}
 	return 0
 }
 
-// SetCeiling records that a ceiling has reached the disk.
-func (t *Table) SetCeiling(ceiling int64) { t.ceiling = ceiling }
+// SetClockBound records that a clock bound has reached the disk.
+func (t *Table) SetClockBound(clockBound int64) { t.clockBound = clockBound }
 
 // Peers returns the neighbours, oldest first. A stripe may add to them meanwhile.
 func (t *Table) Peers() []*Peer {
@@ -185,7 +185,7 @@ func (t *Table) review(p *Peer) bool {
 
 // Bound returns a timestamp at or below the bound of every lease that this node holds.
 func (t *Table) Bound() int64 {
-	bound := t.ceiling
+	bound := t.clockBound
 	for _, p := range t.peers {
 		if p.holds {
 			bound = min(bound, p.held.bound)
@@ -220,9 +220,9 @@ func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
 		Sent: int64(t.now), EchoBoot: p.echoBoot, Echo: p.echo, Physical: physical, Wanted: wanted,
 	}
 	t.tellRank(p, h)
-	// A node whose disk has stalled cannot raise its ceiling, so it stops asking and loses its leases.
-	if t.Ceiling() > physical {
-		h.Bound, h.Duration = min(physical+Duration.Microseconds(), t.ceiling), int64(Duration)
+	// A node whose disk has stalled cannot raise its clock bound, so it stops asking and loses its leases.
+	if t.ClockBound() > physical {
+		h.Bound, h.Duration = min(physical+Duration.Microseconds(), t.clockBound), int64(Duration)
 		t.promised = max(t.promised, h.Bound)
 	}
 	if p.echoBoot == p.boot {
@@ -231,7 +231,7 @@ func (t *Table) Heartbeat(p *Peer) *pb.Heartbeat {
 	return h
 }
 
-// Receive takes a heartbeat from one life of a peer, and reports whether to answer at once.
+// Receive takes a heartbeat from one incarnation of a peer, and reports whether to answer at once.
 func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 	t.clock.Lift(h.Physical)
 	if h.Wanted {
@@ -248,7 +248,7 @@ func (t *Table) Receive(p *Peer, boot uint64, h *pb.Heartbeat) (answer bool) {
 		return answer
 	}
 	if boot != p.boot {
-		// Ending the promise to the last life any sooner would throw the clock ahead of the true time.
+		// Ending the promise to the last incarnation any sooner would throw the clock ahead of the true time.
 		if p.given.bound > t.clock.Now() && p.given.epoch != 0 {
 			return answer
 		}
@@ -290,7 +290,7 @@ func (t *Table) give(p *Peer, h *pb.Heartbeat) (began bool) {
 		p.given.epoch = uint64(t.now)
 	}
 	p.given.sent, p.given.until = h.Sent, max(p.given.until, t.now+asked)
-	p.given.bound = max(p.given.bound, min(h.Bound, t.ceiling))
+	p.given.bound = max(p.given.bound, min(h.Bound, t.clockBound))
 	t.promised = max(t.promised, p.given.bound)
 	return began
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// side is one life of a node, with a monotonic clock that the test turns.
+// side is one incarnation of a node, with a monotonic clock that the test turns.
 type side struct {
 	sched.Runtime
 	mono    time.Duration
@@ -38,7 +38,7 @@ func (s *side) pass(d time.Duration) {
 	s.mono += d
 	s.table.Advance(s.clock.Tick())
 	if !s.stalled {
-		s.table.SetCeiling(s.clock.Physical() + 2*Duration.Microseconds())
+		s.table.SetClockBound(s.clock.Physical() + 2*Duration.Microseconds())
 	}
 }
 
@@ -148,14 +148,14 @@ func TestLapseChangesTheEpoch(t *testing.T) {
 	}
 }
 
-func TestLateHeartbeatOfAnEarlierLifeIsIgnored(t *testing.T) {
+func TestLateHeartbeatOfAnEarlierIncarnationIsIgnored(t *testing.T) {
 	a, old := connected(t)
 	late := old.beat()
 	restarted := newSide(3)
 	exchange(a, restarted, time.Second, true, true)
 	a.hear(old, late)
 	if !a.peer.Is(3) || !a.peer.Holds() {
-		t.Fatal("a dead life displaced the live one")
+		t.Fatal("a dead incarnation displaced the live one")
 	}
 }
 
@@ -170,7 +170,7 @@ func TestARestartEndsThePromiseWithoutMovingTheClock(t *testing.T) {
 		}
 	}
 	if !ended || !a.peer.Holds() {
-		t.Fatalf("told of the old life's end: %v; the new life has promised: %v", ended, a.peer.Holds())
+		t.Fatalf("told of the old incarnation's end: %v; the new incarnation has promised: %v", ended, a.peer.Holds())
 	}
 }
 
@@ -223,7 +223,7 @@ func TestOverdueHeartbeatIsAnsweredAtOnce(t *testing.T) {
 func TestNodeThatDoesNotKnowTheTimeAsksForNoPromise(t *testing.T) {
 	a, b := connected(t)
 	b.table.clock = hlc.New(b)
-	if b.beat().Bound != 0 || b.table.Ceiling() != 0 {
+	if b.beat().Bound != 0 || b.table.ClockBound() != 0 {
 		t.Fatal("it could hold a lease")
 	}
 	if b.hear(a, a.beat()); b.beat().Bound != 0 {

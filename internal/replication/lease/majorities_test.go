@@ -37,7 +37,7 @@ func TestEchoesCountOnlyFromAMajorityOfOneRange(t *testing.T) {
 	table.DropVoters(second)
 	echo(9, 40, 30)
 
-	table.NewLife(2)
+	table.NewIncarnation(2)
 	echo(2, 5, 0)
 	echo(3, 5, 5)
 }

@@ -27,13 +27,13 @@ type Peer struct {
 	// Queue is how much longer the last round trip of heartbeats took than the Quickest.
 	Queue, Quickest time.Duration
 
-	// boot is the life of the peer that this node has adopted, and previous the one adopted just before it, or 0.
+	// boot is the incarnation of the peer that this node has adopted, and previous the one adopted just before it, or 0.
 	boot, previous uint64
 	// previousTurn is the last that was heard from that one.
 	previousTurn uint64
-	// highest is of the peer's highest life.
+	// highest is of the peer's highest incarnation.
 	highest sighting
-	// echoBoot and echo identify the last heartbeat received, from whichever life.
+	// echoBoot and echo identify the last heartbeat received, from whichever incarnation.
 	echoBoot uint64
 	echo     int64
 
@@ -50,14 +50,14 @@ type Peer struct {
 }
 
 type promise struct {
-	// epoch is 0 for no promise. It grows within one life of the giver, and changes at every lapse.
+	// epoch is 0 for no promise. It grows within one incarnation of the giver, and changes at every lapse.
 	epoch uint64
 	sent  int64         // when the asker sent the heartbeat that last renewed it
 	until time.Duration // on this node's clock
 	bound int64
 }
 
-// Is reports whether boot is the life of the peer that this node has adopted.
+// Is reports whether boot is the incarnation of the peer that this node has adopted.
 func (p *Peer) Is(boot uint64) bool { return boot == p.boot }
 
 // Given returns the epoch of this node's promise to the peer, or 0.

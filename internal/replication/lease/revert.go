@@ -25,12 +25,12 @@ const (
 // reading pairs a time on this node's monotonic clock with one on a peer's. The zero value is none.
 type reading struct{ own, peer time.Duration }
 
-// pace is what a node knows of the monotonic clock of a peer's life.
+// pace is what a node knows of the monotonic clock of a peer's incarnation.
 type pace struct {
 	// The peer's clock was at most upper.peer at upper.own, and at least lower.peer at lower.own.
 	upper, lower reading
-	// doubted is the turn in which the peer's packets began to be late, or 0.
-	doubted uint64
+	// lateSince is the turn in which the peer's packets began to be late, or 0.
+	lateSince uint64
 }
 
 func (r reading) atMost(now time.Duration) time.Duration {
@@ -50,7 +50,7 @@ func LostTime(own, other time.Duration) time.Duration {
 }
 
 // Reverted returns the evidence in a packet that this node has gone back in time, or "". If there is any,
-// the node must begin a new life before it acts on the packet.
+// the node must begin a new incarnation before it acts on the packet.
 func (t *Table) Reverted(p *Peer, packet *pb.Packet) (evidence string) {
 	if packet.EchoBoot == t.boot && packet.Echo > t.turn {
 		return fmt.Sprintf("node %d has heard later messages from this process than it remembers sending", p.Node)
@@ -63,7 +63,7 @@ func (t *Table) Reverted(p *Peer, packet *pb.Packet) (evidence string) {
 	return ""
 }
 
-// bound takes a heartbeat of the peer's newest life, which was sent after the one that it echoes.
+// bound takes a heartbeat of the peer's newest incarnation, which was sent after the one that it echoes.
 func (c *pace) bound(h *pb.Heartbeat, now time.Duration) {
 	r := reading{own: time.Duration(h.Echo), peer: time.Duration(h.Sent)}
 	if c.upper == (reading{}) || r.atMost(now) < c.upper.atMost(now) {
@@ -71,17 +71,17 @@ func (c *pace) bound(h *pb.Heartbeat, now time.Duration) {
 	}
 }
 
-// Late reports whether a packet of the peer's newest life is so much later than the others that its sender
+// Late reports whether a packet of the peer's newest incarnation is so much later than the others that its sender
 // may have been reverted. One that has heard from this node since then is not: it would have noticed.
 func (t *Table) Late(p *Peer, packet *pb.Packet) bool {
 	c, sent := &p.pace, time.Duration(packet.Sent)
-	cleared := c.doubted != 0 && packet.EchoBoot == t.boot && packet.Echo >= c.doubted
+	cleared := c.lateSince != 0 && packet.EchoBoot == t.boot && packet.Echo >= c.lateSince
 	switch expected := c.lower.atLeast(t.now); {
 	case c.lower == (reading{}) || sent >= expected || cleared:
-		c.lower, c.doubted = reading{own: t.now, peer: sent}, 0
+		c.lower, c.lateSince = reading{own: t.now, peer: sent}, 0
 	case expected-sent > leap:
-		if c.doubted == 0 {
-			c.doubted = t.turn
+		if c.lateSince == 0 {
+			c.lateSince = t.turn
 		}
 		return true
 	}
@@ -101,11 +101,11 @@ func (t *Table) PeerClock(p *Peer) *pb.PeerClock {
 	if c.lower == (reading{}) || c.upper == (reading{}) {
 		return nil
 	}
-	return &pb.PeerClock{Node: p.Node, Life: p.boot, AtLeast: int64(c.lower.atLeast(t.now)), AtMost: int64(c.upper.atMost(t.now))}
+	return &pb.PeerClock{Node: p.Node, Incarnation: p.boot, AtLeast: int64(c.lower.atLeast(t.now)), AtMost: int64(c.upper.atMost(t.now))}
 }
 
-// RevertedAcrossStop is Reverted for the peer's clock as it was at the last stop, which was so long before this life began.
-// The packet must echo this life, so that it cannot have been sent any earlier. monotonic says that the machine
+// RevertedAcrossStop is Reverted for the peer's clock as it was at the last stop, which was so long before this incarnation began.
+// The packet must echo this incarnation, so that it cannot have been sent any earlier. monotonic says that the machine
 // ran on meanwhile, so that its monotonic clock timed the stop.
 func (t *Table) RevertedAcrossStop(then *pb.PeerClock, stopped time.Duration, monotonic bool, packet *pb.Packet) (evidence string) {
 	sent, clock, most := time.Duration(packet.Sent), "the wall clock", restartLeap
@@ -114,7 +114,7 @@ func (t *Table) RevertedAcrossStop(then *pb.PeerClock, stopped time.Duration, mo
 	}
 	lost := reading{peer: time.Duration(then.AtLeast)}.atLeast(stopped) - sent
 	gained := sent - reading{peer: time.Duration(then.AtMost)}.atMost(stopped+t.Uptime())
-	if off := max(lost, gained); packet.Boot == then.Life && off > most {
+	if off := max(lost, gained); packet.Boot == then.Incarnation && off > most {
 		return fmt.Sprintf("across the restart, %s and the monotonic clock of node %d have come %v apart", clock, then.Node, off.Round(time.Millisecond))
 	}
 	return ""

@@ -42,8 +42,8 @@ func TestClockHasLostTimeAgainstAPausedNeighbour(t *testing.T) {
 	if evidence := a.table.Reverted(a.peer, b.packet()); !strings.Contains(evidence, "has lost") {
 		t.Fatalf("the evidence is %q", evidence)
 	}
-	if a.table.NewLife(9); a.table.Reverted(a.peer, b.packet()) != "" {
-		t.Fatal("the same evidence ends the next life too")
+	if a.table.NewIncarnation(9); a.table.Reverted(a.peer, b.packet()) != "" {
+		t.Fatal("the same evidence ends the next incarnation too")
 	}
 }
 
@@ -106,10 +106,10 @@ func TestSlowerNetworkIsLateForOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestNewLifeKeepsItsBoundsWithoutMovingTheClock(t *testing.T) {
+func TestNewIncarnationKeepsItsBoundsWithoutMovingTheClock(t *testing.T) {
 	a, _ := connected(t)
 	bound := a.peer.given.bound
-	if a.table.NewLife(9); a.clock.Now() >= bound {
+	if a.table.NewIncarnation(9); a.clock.Now() >= bound {
 		t.Fatal("the clock has jumped")
 	}
 	a.table.owed += Longest.Microseconds() // as if physical time were far slower than it can be

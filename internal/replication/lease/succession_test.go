@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// beside runs heartbeats between a node and each of some lives of its peer.
-func beside(a *side, d time.Duration, lives ...*side) {
+// beside runs heartbeats between a node and each of some incarnations of its peer.
+func beside(a *side, d time.Duration, incarnations ...*side) {
 	for ; d > 0; d -= Interval {
 		a.pass(Interval)
-		for _, b := range lives {
+		for _, b := range incarnations {
 			b.pass(Interval)
 			b.hear(a, a.beat())
 			a.hear(b, b.beat())
@@ -17,7 +17,7 @@ func beside(a *side, d time.Duration, lives ...*side) {
 	}
 }
 
-func TestLowerLifeStopsBesideAHigherOneThatRuns(t *testing.T) {
+func TestLowerIncarnationStopsBesideAHigherOneThatRuns(t *testing.T) {
 	a, original := connected(t)
 	clone := newSide(3)
 	beside(a, rivalRun+time.Second, original, clone)
@@ -29,34 +29,34 @@ func TestLowerLifeStopsBesideAHigherOneThatRuns(t *testing.T) {
 	}
 }
 
-func TestLowerLifeOutranksAHigherOneThatHasEnded(t *testing.T) {
+func TestLowerIncarnationOutranksAHigherOneThatHasEnded(t *testing.T) {
 	a, original := connected(t)
 	beside(a, time.Second, newSide(3))
 	if beside(a, Duration, original); original.table.MayOutrank() {
 		t.Fatal("it does not wait to see whether the other is running")
 	}
 	if beside(a, 2*rivalRun, original); original.table.Superseded() || !original.table.MayOutrank() {
-		t.Fatal("it gives way to a life that has ended")
+		t.Fatal("it gives way to an incarnation that has ended")
 	}
 }
 
-func TestLifeFromAnOldDiskOutranksAtOnce(t *testing.T) {
+func TestIncarnationFromAnOldDiskOutranksAtOnce(t *testing.T) {
 	a, running := newSide(1), newSide(3)
 	beside(a, time.Second, running)
 	restored := newSide(2)
 	if beside(a, Interval, running, restored); !restored.table.MayOutrank() || restored.table.Rival() != 3 {
-		t.Fatal("the later to start does not begin a higher life")
+		t.Fatal("the later to start does not begin a higher incarnation")
 	}
 }
 
-func TestLifeThatHearsNobodyDisplacesNone(t *testing.T) {
+func TestIncarnationThatHearsNobodyDisplacesNone(t *testing.T) {
 	a, _ := connected(t)
 	if exchange(a, newSide(3), Interval, false, true); !a.table.Heeds(a.peer, 2) {
-		t.Fatal("the life that serves is refused")
+		t.Fatal("the incarnation that serves is refused")
 	}
 }
 
-func TestLateHeartbeatsOfAnEndedLifeStopNoOther(t *testing.T) {
+func TestLateHeartbeatsOfAnEndedIncarnationStopNoOther(t *testing.T) {
 	a, original := connected(t)
 	ended := newSide(3)
 	beside(a, time.Second, ended)
@@ -66,6 +66,6 @@ func TestLateHeartbeatsOfAnEndedLifeStopNoOther(t *testing.T) {
 		beside(a, Interval, original)
 	}
 	if original.table.Superseded() || !original.table.MayOutrank() {
-		t.Fatal("it gives way to a life that has ended")
+		t.Fatal("it gives way to an incarnation that has ended")
 	}
 }

@@ -44,7 +44,7 @@ const mostStalled = 3 * lease.Interval
 
 // link is what heartbeats have shown of the way to a neighbour and back.
 type link struct {
-	life uint64
+	incarnation uint64
 	// sent is the neighbour's clock in its latest heartbeat, which arrived at heard.
 	sent, heard time.Duration
 	figures     []int64
@@ -66,8 +66,8 @@ type second struct {
 	inward, outward time.Duration
 }
 
-func newLink(life uint64, h *pb.Heartbeat, now time.Duration) *link {
-	return &link{life: life, heard: now, second: second{began: now, outward: time.Duration(h.Pace.GetStalled())}}
+func newLink(incarnation uint64, h *pb.Heartbeat, now time.Duration) *link {
+	return &link{incarnation: incarnation, heard: now, second: second{began: now, outward: time.Duration(h.Pace.GetStalled())}}
 }
 
 func (l *link) exceedsMargin(m measure) bool {

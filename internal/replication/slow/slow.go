@@ -252,14 +252,14 @@ func (j *Judge) Tell(node uint32, now time.Duration) *pb.Pace {
 	return pace
 }
 
-// Hear takes a heartbeat that a life of a neighbour has sent to the present life of this node.
-func (j *Judge) Hear(node uint32, life uint64, h *pb.Heartbeat, now time.Duration) {
+// Hear takes a heartbeat that an incarnation of a neighbour has sent to the present incarnation of this node.
+func (j *Judge) Hear(node uint32, incarnation uint64, h *pb.Heartbeat, now time.Duration) {
 	l := j.links[node]
-	if l == nil || l.life != life {
+	if l == nil || l.incarnation != incarnation {
 		if j.links == nil {
 			j.links = map[uint32]*link{}
 		}
-		l = newLink(life, h, now)
+		l = newLink(incarnation, h, now)
 		j.links[node] = l
 	}
 	l.hear(h, now)

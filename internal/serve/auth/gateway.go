@@ -11,7 +11,7 @@ import (
 )
 
 // A gateway has no list of users, and decides no one's rights. Each request that it sends carries its caller's token, and the node
-// that serves it checks that. The gateway asks whose a token is only to keep strangers out of its own memory, seats and pages.
+// that serves it checks that. The gateway asks whose a token is only to keep strangers out of its own memory, slots and pages.
 
 const (
 	// An answer about a token in use is renewed after remoteFresh. No login goes by one that is older than remoteLease.

@@ -191,7 +191,7 @@ func (s Session) User() (*User, error) {
 	case u != nil || t.records == nil:
 		return nil, ErrUsersUnknown
 	}
-	return nil, s.guard.Doubt(ErrBadToken)
+	return nil, s.guard.UnlessStale(ErrBadToken)
 }
 
 func (g *Guard) standing() (grants, denies bool) {
@@ -201,8 +201,8 @@ func (g *Guard) standing() (grants, denies bool) {
 	return g.Standing()
 }
 
-// Doubt returns err, but for a denial that the node may be too far behind to make. The caller should then ask another.
-func (g *Guard) Doubt(err error) error {
+// UnlessStale returns err, but for a denial that the node may be too far behind to make. The caller should then ask another.
+func (g *Guard) UnlessStale(err error) error {
 	if g.Secure() && err != ErrNotANode && (pb.Is(err, pb.Code_DENIED) || err == ErrBadToken) { //nolint:errorlint // both are returned bare
 		if _, denies := g.standing(); !denies {
 			return ErrUsersUnknown
@@ -255,7 +255,7 @@ func (s Session) Restrict(next Handler) Handler {
 		}
 		u, err := caller.User()
 		if err == nil {
-			err = s.guard.Doubt(u.serve(req, next, s.guard.notingDenial(u, req, done)))
+			err = s.guard.UnlessStale(u.serve(req, next, s.guard.notingDenial(u, req, done)))
 		}
 		if err != nil {
 			s.guard.Log.NoteRefusal(u.name(), req.Source, operationOf(req), err)

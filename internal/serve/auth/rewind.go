@@ -196,7 +196,7 @@ func vetRewinds(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 			break
 		}
 		for _, job := range resp.GetJobs().Jobs {
-			before = job.Id
+			before, seen.Newest = job.Id, max(seen.Newest, job.Id)
 			spans := job.Spans
 			if job.SpanCount > uint64(len(spans)) {
 				if spans, err = node.spansOf(job.Id); err != nil {

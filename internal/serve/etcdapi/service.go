@@ -162,7 +162,7 @@ func method[T any, Req interface {
 		}
 		resp, err := serve(c, req)
 		if err != nil {
-			err = s.guard.Doubt(err)
+			err = s.guard.UnlessStale(err)
 			s.guard.NoteRefusal(auth.SessionOf(ctx), name, err)
 			return report(ctx, err)
 		}

@@ -240,7 +240,7 @@ func (ws *watchStream) send(stream grpc.ServerStream, batch []outgoing) error {
 	for _, o := range batch {
 		user, err := auth.SessionOf(ws.ctx).User()
 		if err == nil {
-			err = ws.guard.Doubt(user.Need(pb.Grant_HISTORY, o.spans...))
+			err = ws.guard.UnlessStale(user.Need(pb.Grant_HISTORY, o.spans...))
 		}
 		ws.guard.NoteRefusal(auth.SessionOf(ws.ctx), "Watch", err)
 		if err == nil {

@@ -43,7 +43,7 @@ func (ws *watchStream) newWatcher(req *etcd.WatchCreateRequest) (*watcher, error
 	q, err := ws.newQuery(req.Key, req.RangeEnd, pb.Grant_HISTORY)
 	switch {
 	case err != nil:
-		return nil, ws.guard.Doubt(err)
+		return nil, ws.guard.UnlessStale(err)
 	case q.void:
 		return nil, pb.Errorf(pb.Code_INVALID, "the watcher's range is empty")
 	case req.StartRevision < 0:

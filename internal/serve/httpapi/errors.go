@@ -147,7 +147,10 @@ func codeOf(err error) Code {
 }
 
 // Refuse answers a request that the node has not admitted. Unless the fault is the caller's, another node may admit it.
-func Refuse(w http.ResponseWriter, err error) {
+func Refuse(w http.ResponseWriter, r *http.Request, err error) {
+	if r.ContentLength > smallBody && r.ContentLength <= maxBody { // or a proxy that is still sending it would report its own error
+		discardBody(w, r)
+	}
 	p := problemOf(err, false)
 	if p.Code == codeUnauthenticated {
 		w.Header().Set("WWW-Authenticate", "Bearer")

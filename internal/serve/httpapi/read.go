@@ -144,7 +144,7 @@ func parseInto(target reflect.Value, text string) (err error) {
 func (c *call) readBody(in any) error {
 	body, err := c.receive()
 	if err != nil && problemOf(err, false).Code != codeUnavailable {
-		c.discardBody()
+		discardBody(c.w, c.r)
 	}
 	if err != nil || len(body) == 0 {
 		return err
@@ -193,10 +193,10 @@ func (c *call) receive() ([]byte, error) {
 
 // discardBody reads a body that has been refused. Most callers look for the answer only once they have
 // sent it all, and would take a reset connection for an unknown outcome.
-func (c *call) discardBody() {
-	if c.r.Header.Get("Expect") == "" {
-		_ = http.NewResponseController(c.w).SetReadDeadline(time.Now().Add(pieceTime))
-		_, _ = io.Copy(io.Discard, c.r.Body)
+func discardBody(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Expect") == "" {
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(pieceTime))
+		_, _ = io.Copy(io.Discard, r.Body)
 	}
 }
 

@@ -42,7 +42,7 @@ type Condition struct {
 	Written   Bytes       `json:"written,omitzero" doc:"This key's value was written at the given time, where 0 stands for an absent key."`
 	AtLeast   Bytes       `json:"at_least,omitzero" doc:"This key's number is the given amount or more. An absent key counts as 0."`
 	AtMost    Bytes       `json:"at_most,omitzero" doc:"This key's number is the given amount or less."`
-	Unchanged *SpanChoice `json:"unchanged,omitzero" doc:"No key in this span has been written, deleted or rewound after since."`
+	Unchanged *SpanChoice `json:"unchanged,omitzero" doc:"No key in this span has been written, deleted, rewound or erased after since. To rely on a scan, give its as_of: a time from another call may be later."`
 
 	Value  Bytes             `json:"value,omitzero"`
 	At     *client.Timestamp `json:"at,omitzero"`

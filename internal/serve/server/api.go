@@ -54,7 +54,7 @@ func (f *front) apiHandler() http.Handler {
 			w.Header().Set("Connection", "close") // so that no request is on its way when the node stops
 		}
 		if err != nil {
-			httpapi.Refuse(w, err)
+			httpapi.Refuse(w, r, err)
 			return
 		}
 		f.admitToShortcut(r)

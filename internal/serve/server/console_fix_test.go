@@ -7,12 +7,14 @@ import (
 	"html"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/serve/auth"
+	"github.com/ebbkv/ebb/internal/ui/console"
 )
 
 func TestConsoleShowsAFixAndOffersItsUndo(t *testing.T) {
@@ -73,6 +75,27 @@ func TestConsoleStartsOneJobForAPlanAndThenLeadsToIt(t *testing.T) {
 		wantText(t, b.visit(t, auth.Root, data), "See the repair that carries it out")
 		wantText(t, b.visit(t, auth.Root, commit), "Undo…")
 	}
+}
+
+// The user may not see the newest job, which the starts are conditional on.
+func TestConsolesOfAllNodesStartOneFix(t *testing.T) {
+	b := startConsole(t, userWith("support", "doc/", client.CanReadHistory, client.CanRewind, client.CanWrite))
+	_, err := b.root.Put(t.Context(), []byte("doc/1"), []byte(`{"n":1}`))
+	check(t, err)
+	b.visit(t, auth.Root, startRewind)
+	var consoles []browser
+	var forms []string
+	for _, endpoint := range slices.Repeat(b.endpoints, 2) {
+		at := *b
+		at.url = "https://" + endpoint + console.Path
+		consoles, forms = append(consoles, at), append(forms, confirmation(at.visit(t, "support", "GET fix?how=set&set=n%3Dvalue.n%2B1&prefix=doc/"), "doc/"))
+	}
+	var tabs sync.WaitGroup
+	for i, at := range consoles {
+		tabs.Go(func() { wantText(t, at.visit(t, "support", forms[i]), "Fix ") })
+	}
+	tabs.Wait()
+	b.wantRewinds(t, 2)
 }
 
 func TestConsolePreviewRefusesWhatItsDeclarationWould(t *testing.T) {

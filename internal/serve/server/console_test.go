@@ -27,6 +27,8 @@ type browser struct {
 	tokens map[string]string
 	url    string
 	http   *http.Client
+	// endpoints has every node's. url is at the first.
+	endpoints []string
 }
 
 func startConsole(t *testing.T, users ...client.User) *browser {
@@ -43,6 +45,7 @@ func startConsole(t *testing.T, users ...client.User) *browser {
 		Admin:    transport.Config{TLS: trust, Token: b.tokens[auth.Root]},
 	})
 	b.url, b.http = "https://"+cluster.Endpoints()[0]+console.Path, &http.Client{Transport: &http.Transport{TLSClientConfig: trust.Clone(), ForceAttemptHTTP2: true}}
+	b.endpoints = cluster.Endpoints()
 	t.Cleanup(b.http.CloseIdleConnections)
 	b.root = open(t, client.Options{Endpoints: cluster.Endpoints(), TLS: trust, Token: b.tokens[auth.Root]})
 	for _, u := range users {

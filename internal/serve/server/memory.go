@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -58,6 +59,9 @@ func limitHeap(limit int64) {
 	}
 }
 
+// trimAbove is the percentage of its memory past which a process with cgo trims the C allocator. Most stay under it, and so never pay for that.
+const trimAbove = 85
+
 // shareMemory takes from the block cache what the heap needs, until stop is called. Replicas and connections are in
 // the heap, and one that is nearly all live is collected without pause, which costs the node its leases.
 func shareMemory(total int64, lend func(bytes int64) bool) (stop func()) {
@@ -78,6 +82,9 @@ func shareMemory(total int64, lend func(bytes int64) bool) (stop func()) {
 					limitHeap(limit + lent)
 				}
 			}
+			if apart && statusBytes("VmRSS:") > uint64(total)*trimAbove/100 {
+				trimAllocator()
+			}
 		}
 	})
 	return func() { cancel(); watching.Wait() }
@@ -97,11 +104,14 @@ func usage() (cpuSeconds float64, peakMemory uint64) {
 		return 0, 0
 	}
 	// Maxrss is in bytes on macOS. Linux's would count the parent's memory at the time of the exec.
-	peakMemory = uint64(u.Maxrss)
-	if status, err := os.ReadFile("/proc/self/status"); err == nil {
-		_, line, _ := bytes.Cut(status, []byte("VmHWM:"))
-		_, _ = fmt.Sscan(string(line), &peakMemory)
-		peakMemory <<= 10
-	}
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds(), peakMemory
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds(), cmp.Or(statusBytes("VmHWM:"), uint64(u.Maxrss))
+}
+
+// statusBytes returns one of the sizes that Linux reports for the process, or 0.
+func statusBytes(label string) uint64 {
+	status, _ := os.ReadFile("/proc/self/status") // without the file, no label is found
+	_, line, _ := bytes.Cut(status, []byte(label))
+	var kib uint64
+	_, _ = fmt.Sscan(string(line), &kib)
+	return kib << 10
 }

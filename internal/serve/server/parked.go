@@ -8,7 +8,7 @@ import (
 )
 
 // An etcd client connects to every node, logs in at each only by its first call there, and dials again at once if it is
-// evicted. So when strangers' seats grow scarce, its connection is parked until that call, without gRPC and its buffers.
+// evicted. So when strangers' slots grow scarce, its connection is parked until that call, without gRPC and its buffers.
 
 // awaitCall hands a parked connection to gRPC once it is used.
 func (p *port) awaitCall(conn *sortedConn) {
@@ -21,12 +21,12 @@ func (p *port) awaitCall(conn *sortedConn) {
 	defer context.AfterFunc(p.rpc.ctx, hangUp)()
 	defer context.AfterFunc(welcome, hangUp)()
 	_ = conn.SetDeadline(time.Time{})
-	stop := context.AfterFunc(conn.seat.hope, func() { _ = conn.SetReadDeadline(time.Now()) })
+	stop := context.AfterFunc(conn.slot.hope, func() { _ = conn.SetReadDeadline(time.Now()) })
 	head, err := etcdapi.AwaitCall(conn)
-	if stop(); err != nil || !conn.seat.wake() {
-		if conn.seat.hope.Err() != nil {
+	if stop(); err != nil || !conn.slot.wake() {
+		if conn.slot.hope.Err() != nil {
 			etcdapi.TurnAwayIdle(conn)
-			time.AfterFunc(p.seats.partingTime, hangUp)
+			time.AfterFunc(p.slots.partingTime, hangUp)
 		} else {
 			hangUp()
 		}

@@ -35,18 +35,18 @@ type port struct {
 	stalls   *stalls
 	logger   *slog.Logger
 	rpc, web *queue
-	seats    *seats
+	slots    *slots
 	warned   atomic.Int64 // when, in Unix seconds
 	// welcome returns a context that ends when etcd's clients should go elsewhere.
 	welcome func() context.Context
-	// poll moves an HTTP/1 connection onto the poller. raw is tcp with its seat and its epoch.
+	// poll moves an HTTP/1 connection onto the poller. raw is tcp with its slot and its epoch.
 	poll func(tcp *net.TCPConn, raw net.Conn, sorted *sortedConn) net.Conn
 }
 
 func newPort(listener net.Listener, secure *tls.Config, native *transport.Service, stalls *stalls, memory int64, logger *slog.Logger) *port {
 	return &port{
 		listener: listener, tls: secure, native: native, stalls: stalls, logger: logger,
-		rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr()), seats: newSeats(descriptors.OfProcess().Connections, memory),
+		rpc: newQueue(listener.Addr()), web: newQueue(listener.Addr()), slots: newSlots(descriptors.OfProcess().Connections, memory),
 	}
 }
 
@@ -61,10 +61,10 @@ func (p *port) serve() {
 			p.warn("cannot accept a connection", "error", err)
 			time.Sleep(50 * time.Millisecond)
 		default:
-			if seat := p.seats.take(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); seat != nil {
-				go p.sort(conn.(*net.TCPConn), seat)
+			if slot := p.slots.take(conn, conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()); slot != nil {
+				go p.sort(conn.(*net.TCPConn), slot)
 			} else {
-				p.warn("refusing a connection: too many are open, or have yet to log in", "limit", p.seats.limit, "without_login", p.seats.strangerLimit)
+				p.warn("refusing a connection: too many are open, or have yet to log in", "limit", p.slots.limit, "without_login", p.slots.strangerLimit)
 				_ = conn.Close()
 			}
 		}
@@ -78,8 +78,8 @@ func (p *port) warn(message string, args ...any) {
 	}
 }
 
-func (p *port) sort(tcp *net.TCPConn, seat *seat) {
-	raw := p.stalls.accept(&seatedConn{tcp, seat})
+func (p *port) sort(tcp *net.TCPConn, slot *slot) {
+	raw := p.stalls.accept(&slotConn{tcp, slot})
 	_ = raw.SetDeadline(time.Now().Add(greetTimeout))
 	conn, err := peek(raw)
 	if err == nil && (conn.head[0] == tlsHandshakeRecord || string(conn.head) == transport.LockstepPreface) {
@@ -89,14 +89,14 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 		_ = raw.Close()
 		return
 	}
-	switch conn.seat = seat; {
+	switch conn.slot = slot; {
 	case string(conn.head) == transport.Preface:
-		p.native.Serve(tcp, conn.secure, seat)
-	case string(conn.head) == http2Preface && p.tls == nil && p.logInRPC(seat) != nil: // there are no logins to wait for
+		p.native.Serve(tcp, conn.secure, slot)
+	case string(conn.head) == http2Preface && p.tls == nil && p.logInRPC(slot) != nil: // there are no logins to wait for
 		_ = raw.Close()
-	case string(conn.head) == http2Preface && conn.tls != nil && p.warnIfFull(seat.greet()) != nil:
+	case string(conn.head) == http2Preface && conn.tls != nil && p.warnIfFull(slot.greet()) != nil:
 		_ = raw.Close()
-	case string(conn.head) == http2Preface && conn.tls != nil && seat.park():
+	case string(conn.head) == http2Preface && conn.tls != nil && slot.park():
 		go p.awaitCall(conn) // without the stack that TLS has grown
 	case string(conn.head) == http2Preface:
 		p.rpc.push(conn)
@@ -105,12 +105,12 @@ func (p *port) sort(tcp *net.TCPConn, seat *seat) {
 	}
 }
 
-// logInRPC gives an etcd client a user's seat, if there is one.
-func (p *port) logInRPC(seat *seat) error { return p.warnIfFull(seat.rpcLoggedIn()) }
+// logInRPC gives an etcd client a user's slot, if there is one.
+func (p *port) logInRPC(slot *slot) error { return p.warnIfFull(slot.rpcLoggedIn()) }
 
 func (p *port) warnIfFull(err error) error {
 	if errors.Is(err, errPortFull) {
-		p.warn("refusing an etcd client: too many are connected for the node's --memory or its descriptors", "limit", min(p.seats.rpcLimit, p.seats.userLimit))
+		p.warn("refusing an etcd client: too many are connected for the node's --memory or its descriptors", "limit", min(p.slots.rpcLimit, p.slots.userLimit))
 	}
 	return err
 }
@@ -141,7 +141,7 @@ func (p *port) secure(outer *sortedConn) (*sortedConn, error) {
 type sortedConn struct {
 	net.Conn
 	head []byte
-	seat *seat
+	slot *slot
 	// These are nil in plain text.
 	secure *transport.Secure
 	tls    *tls.ConnectionState
@@ -162,22 +162,22 @@ func (c *sortedConn) Read(buf []byte) (int, error) {
 	return n, nil
 }
 
-type seatedConn struct {
+type slotConn struct {
 	net.Conn
-	seat *seat
+	slot *slot
 }
 
-func (c *seatedConn) Read(buf []byte) (int, error) {
+func (c *slotConn) Read(buf []byte) (int, error) {
 	n, err := c.Conn.Read(buf)
-	if !c.seat.receive(n) {
+	if !c.slot.receive(n) {
 		return 0, errEvicted
 	}
 	return n, err
 }
 
-func (c *seatedConn) Close() error {
-	c.seat.Leave()
-	c.seat.hangUp()
+func (c *slotConn) Close() error {
+	c.slot.Leave()
+	c.slot.hangUp()
 	return nil
 }
 
@@ -236,7 +236,7 @@ func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials
 		return nil, nil, err
 	}
 	accepted := etcdapi.Accepted(welcome, conn)
-	if hope := conn.(*sortedConn).seat.hope; hope != nil {
+	if hope := conn.(*sortedConn).slot.hope; hope != nil {
 		context.AfterFunc(hope, func() { etcdapi.TurnAway(accepted.RemoteAddr()) })
 	}
 	if state := conn.(*sortedConn).tls; state != nil {
@@ -245,5 +245,5 @@ func (c sortedCredentials) ServerHandshake(conn net.Conn) (net.Conn, credentials
 	return c.TransportCredentials.ServerHandshake(accepted)
 }
 
-// seatOf returns the seat of the connection with a local address.
-func seatOf(local net.Addr) *seat { return local.(datedAddr).conn.Conn.(*seatedConn).seat }
+// slotOf returns the slot of the connection with a local address.
+func slotOf(local net.Addr) *slot { return local.(datedAddr).conn.Conn.(*slotConn).slot }

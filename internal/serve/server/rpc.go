@@ -83,11 +83,11 @@ func (calls) DateOf(ctx context.Context) (int64, error) {
 	return dateOf(from.LocalAddr)
 }
 
-func (c calls) LoggedIn(ctx context.Context) error { return c.port.logInRPC(seatOfCall(ctx)) }
+func (c calls) LoggedIn(ctx context.Context) error { return c.port.logInRPC(slotOfCall(ctx)) }
 
-func seatOfCall(ctx context.Context) *seat {
+func slotOfCall(ctx context.Context) *slot {
 	from, _ := peer.FromContext(ctx)
-	return seatOf(from.LocalAddr)
+	return slotOf(from.LocalAddr)
 }
 
 // admitRPC runs before any of a call's messages is read, and puts the caller's session in its context.
@@ -107,12 +107,12 @@ func (f *front) admitRPC(ctx context.Context, call *tap.Info) (context.Context, 
 		f.guard.NoteRefusal(session, path.Base(call.FullMethodName), err)
 		return nil, etcdapi.RefusalOf(call.FullMethodName, err)
 	}
-	seat := seatOfCall(ctx)
-	if login == nil && f.port.logInRPC(seat) != nil || !seat.mayTryLogin() {
-		if seat.hope != nil && seat.hope.Err() != nil {
+	slot := slotOfCall(ctx)
+	if login == nil && f.port.logInRPC(slot) != nil || !slot.mayTryLogin() {
+		if slot.hope != nil && slot.hope.Err() != nil {
 			etcdapi.TurnAway(from.Addr) // before the refusal, which would end the call
 		} else {
-			_ = seat.conn.Close()
+			_ = slot.conn.Close()
 		}
 		return nil, etcdapi.RefusalOf(call.FullMethodName, errPortFull)
 	}

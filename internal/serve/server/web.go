@@ -100,9 +100,9 @@ func (f *front) logIn(route webRoute, w http.ResponseWriter, r *http.Request) (*
 		if route.pattern != metricsRoute || f.guard.Secure() {
 			err = f.node.Left()
 		}
-		err = cmp.Or(err, conn.seat.LoggedIn(false))
+		err = cmp.Or(err, conn.slot.LoggedIn(false))
 	}
-	if !conn.seat.known.Load() {
+	if !conn.slot.known.Load() {
 		w.Header().Set("Connection", "close")
 	}
 	return r.WithContext(withSession(r.Context(), session)), err
@@ -162,7 +162,7 @@ func (f *front) probe(ok func() bool) http.Handler {
 func (f *front) measure(ctx context.Context) metrics.State {
 	state := metrics.State{
 		Version: f.version, Ready: f.ready(), Shortcuts: f.api.Taken.Load(),
-		Connections: int64(f.port.seats.open()), HeldBytes: f.native.Memory.Held() + f.bodies.Held(), Refused: f.native.Memory.Refused() + f.bodies.Refused(),
+		Connections: int64(f.port.slots.open()), HeldBytes: f.native.Memory.Held() + f.bodies.Held(), Refused: f.native.Memory.Refused() + f.bodies.Refused(),
 	}
 	state.Timings, state.Budget = f.node.Timings()
 	if f.certs != nil {

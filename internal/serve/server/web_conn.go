@@ -29,7 +29,7 @@ var interimAnswer = []byte("HTTP/1.1 100 ")
 type webConn struct {
 	*sortedConn
 	tcp kernel.Socket
-	// polled is the connection beneath, and raw the one that it has replaced, which keeps the seat and the epoch.
+	// polled is the connection beneath, and raw the one that it has replaced, which keeps the slot and the epoch.
 	polled *polledhttp.Conn
 	raw    net.Conn
 	// life ends when the caller hangs up.

@@ -36,17 +36,21 @@ func TestCallerThatReadsABacklogIsHeard(t *testing.T) {
 		}
 	}
 	heardSince := func(at int64) bool {
+		heard, _, _ := conn.listen(httpapi.Moment{Clock: at}, new(bool))
+		return heard.Clock >= at
+	}
+	// The write cannot end while the caller is there, since it is twice what the caller reads.
+	mayListen := func() bool {
 		if !conn.mu.TryLock() {
 			t.Fatal("a write that waits for room keeps the node from listening")
 		}
 		conn.mu.Unlock()
-		heard, _, _ := conn.listen(httpapi.Moment{Clock: at}, new(bool))
-		return heard.Clock >= at
+		return true
 	}
 	go func() { _, _ = conn.Write(make([]byte, 2*pieces*piece)) }()
 	read()
 	clock.Store(1)
-	for n := 0; !heardSince(1); n++ {
+	for n := 0; mayListen() && !heardSince(1); n++ {
 		if read(); n == pieces {
 			t.Fatal("the caller has read on, and has not been heard")
 		}

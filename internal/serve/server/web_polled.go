@@ -27,7 +27,7 @@ func (f *front) pollWeb(tcp *net.TCPConn, raw net.Conn, sorted *sortedConn) net.
 		},
 	})
 	sorted.Conn, sorted.head, c.tcp = c.polled, nil, c.polled
-	sorted.seat.handOver(c.polled)
+	sorted.slot.handOver(c.polled)
 	c.polled.Start()
 	return c
 }

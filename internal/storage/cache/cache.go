@@ -19,7 +19,7 @@ import (
 const (
 	chunkBytes    = 64 << 10
 	maxEntryBytes = chunkBytes / 4
-	// indexBytes is what one entry costs in the index, at its lowest load.
+	// indexBytes is what one entry costs in the hash table, at its lowest load.
 	indexBytes = 26
 	// maxSweeps bounds the work of one insertion when every entry has been read.
 	maxSweeps = 4
@@ -47,16 +47,16 @@ type shard struct {
 	limit  int
 	chunks [][]byte
 	head   int // the chunk being filled
-	// index maps a hash to chunk*chunkBytes+offset. Two keys with one hash evict each other.
-	index index
-	_     [48]byte // to fill two lines of a processor's cache
+	// hashTable maps a hash to chunk*chunkBytes+offset. Two keys with one hash evict each other.
+	hashTable hashTable
+	_         [48]byte // to fill two lines of a processor's cache
 }
 
 // New returns a cache that grows to about the given size.
 func New(bytes int) *Cache {
 	shards := make([]shard, min(max(bytes/leastShardBytes, 1), maxShards))
 	for i := range shards {
-		shards[i].limit, shards[i].index = bytes/len(shards), newIndex()
+		shards[i].limit, shards[i].hashTable = bytes/len(shards), newIndex()
 	}
 	return &Cache{memory: &memory{shards: shards}}
 }
@@ -84,7 +84,7 @@ func (c *Cache) Get(epoch uint64, key []byte) *pb.Version {
 func (c *shard) get(h, epoch uint64, key []byte) *pb.Version {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	position, ok := c.index.get(h)
+	position, ok := c.hashTable.get(h)
 	if !ok {
 		return nil
 	}
@@ -118,20 +118,20 @@ func (c *shard) set(h, epoch uint64, key []byte, v *pb.Version) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	size := entrySize(key, v)
-	if position, ok := c.index.get(h); ok {
+	if position, ok := c.hashTable.get(h); ok {
 		e := c.entry(position)
 		if size <= e.size() && e.size() <= 2*size {
 			e.fill(epoch, key, v)
 			return
 		}
 		e[flagsAt] = flagDead
-		c.index.delete(h)
+		c.hashTable.delete(h)
 	}
 	if size > maxEntryBytes || c.limit <= 0 {
 		return
 	}
 	position := c.allocate(size)
-	c.index.set(h, position)
+	c.hashTable.set(h, position)
 	e := c.entry(position)
 	e.init(size)
 	e.fill(epoch, key, v)
@@ -140,7 +140,7 @@ func (c *shard) set(h, epoch uint64, key []byte, v *pb.Version) {
 // allocate returns the position of size free bytes.
 func (c *shard) allocate(size int) int {
 	for sweeps := 1; len(c.chunks) == 0 || len(c.chunks[c.head])+size > chunkBytes; sweeps++ {
-		if len(c.chunks) == 0 || (len(c.chunks)+1)*chunkBytes+c.index.len*indexBytes <= c.limit {
+		if len(c.chunks) == 0 || (len(c.chunks)+1)*chunkBytes+c.hashTable.len*indexBytes <= c.limit {
 			c.head = len(c.chunks)
 			c.chunks = append(c.chunks, make([]byte, 0, chunkBytes))
 		} else {
@@ -165,11 +165,11 @@ func (c *shard) sweep(spare bool) {
 		}
 		h := hash(e.epoch(), e.key())
 		if !spare || e[flagsAt]&flagRead == 0 {
-			c.index.delete(h)
+			c.hashTable.delete(h)
 			continue
 		}
 		e[flagsAt] &^= flagRead
-		c.index.set(h, c.head*chunkBytes+kept)
+		c.hashTable.set(h, c.head*chunkBytes+kept)
 		kept += copy(chunk[kept:], e[:size])
 	}
 	c.chunks[c.head] = chunk[:kept]

@@ -27,14 +27,14 @@ const (
 	flagExists = 1 << iota
 	flagAdded
 	flagRead // since the last sweep
-	flagDead // no longer in the index
+	flagDead // no longer in the hash table
 )
 
 // entryAlign divides the size of every entry.
 const entryAlign = 16
 
 // entrySize rounds up, so that a value that grows a little is overwritten in place, and so that
-// tiny entries cannot make the index outgrow the chunks.
+// tiny entries cannot make the hash table outgrow the chunks.
 func entrySize(key []byte, v *pb.Version) int {
 	size := headerBytes + len(key) + len(v.Tag) + len(v.User) + len(v.Value)
 	if v.Added {

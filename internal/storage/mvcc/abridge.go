@@ -17,7 +17,7 @@ import (
 // and no rewind's To between them. So they are on or off together. Its runs of adds become one link each, which has the time and
 // the writer of the oldest. Of its puts, the oldest builds on what lies beneath and the newest gives the value, so all between goes.
 //
-// Each add stores its result, so a run's sum follows from its two ends. The index says how far back those may be: see index_adds.go.
+// Each add stores its result, so a run's sum follows from its two ends. The index says how far back those may be: see change_index_adds.go.
 
 // Need is some writes that an abridged chain must have one by one. No link stands for writes on both sides of After, or of UpTo.
 type Need struct {

@@ -14,14 +14,14 @@ var badOnes = &pb.Rule{Filter: &pb.Filter{Tags: []string{"bad"}}}
 // account writes to one key from time 2 on, and indexes that. Each tenth timestamp also has a put of a neighbour.
 type account struct {
 	*fixture
-	index    *Index
+	index    *ChangeIndex
 	now, sum int64
 }
 
 func newAccount(t *testing.T, notesAdds bool) *account {
 	a := &account{fixture: newFixture(t), now: 1}
 	var err error
-	a.index, err = OpenIndex(2, nil, 0, 0)
+	a.index, err = OpenChangeIndex(2, nil, 0, 0)
 	a.must(err)
 	a.index.NotesAdds = notesAdds
 	return a
@@ -57,7 +57,7 @@ func pickNeighbour(at int64) string { return []string{"j", "l"}[at/10%2] }
 
 // repaired returns what the key holds without its bad writes, its chain's length, and the steps that it took to read.
 func (a *account) repaired() (value chain.Value, links, steps int) {
-	a.view.Index = *a.index
+	a.view.ChangeIndex = *a.index
 	a.read(func(r *Reader) {
 		a.must(r.Visit([]byte("k"), func(h *History) {
 			c := h.Abridged(2, a.now, ConcernOf(2, badOnes))

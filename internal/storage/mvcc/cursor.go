@@ -167,7 +167,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 		c.changed.release()
 	}
 	c.fail(it.Close())
-	r.ration -= c.work - c.spared
+	r.stepsLeft -= c.work - c.spared
 	return c.resume, c.err
 }
 

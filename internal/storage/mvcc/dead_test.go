@@ -52,14 +52,14 @@ func (q *queue) survey(every, budget int) {
 // scan returns the first live keys of a walk, page by page, and the work that they took.
 func (f *fixture) scan(r *Reader, w Walk, limit int) (live []string, work int) {
 	f.t.Helper()
-	before := r.ration
+	before := r.stepsLeft
 	for w.Live = w.After == 0; ; {
 		resume, err := r.Each(w, func(c *Cursor) bool {
 			live = append(live, fmt.Sprint(string(c.Key()), "@", c.Newest().At))
 			return len(live) < limit
 		})
 		if f.must(err); resume == nil || len(live) == limit {
-			return live, before - r.ration
+			return live, before - r.stepsLeft
 		}
 		if w.Reverse {
 			w.Spans = keys.Clip(w.Spans, &pb.Span{End: resume})
@@ -149,7 +149,7 @@ func TestDeletedKeysDoNotCountAgainstASpanDelete(t *testing.T) {
 	q.write(0, 10_000, false)
 	q.write(10_000, 10_010, true)
 	q.read(func(r *Reader) {
-		r.Ration(100)
+		r.LimitSteps(100)
 		if live, err := r.LiveKeys(keys.All(), 10); len(live) != 10 || err != nil {
 			t.Errorf("found %d keys: %v", len(live), err)
 		}
@@ -353,7 +353,7 @@ func TestValuesDoNotCountAgainstASpanDelete(t *testing.T) {
 	f := newFixture(t)
 	f.fill("k", 100, 1, 64<<10)
 	f.read(func(r *Reader) {
-		r.Ration(500)
+		r.LimitSteps(500)
 		if live, err := r.LiveKeys(keys.All(), 100); len(live) != 100 || err != nil {
 			t.Errorf("found %d keys: %v", len(live), err)
 		}

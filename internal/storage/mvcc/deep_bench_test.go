@@ -17,7 +17,7 @@ type deepEngine struct {
 	*fixture
 	b       *testing.B
 	random  *rand.Rand
-	indexes [deepRanges]*Index
+	indexes [deepRanges]*ChangeIndex
 	now     int64
 }
 
@@ -36,7 +36,7 @@ func openDeep(b *testing.B) *fixture {
 func loadDeep(b *testing.B) *deepEngine {
 	d := &deepEngine{fixture: openDeep(b), b: b, random: rand.New(rand.NewPCG(1, 1))}
 	for n := range d.indexes {
-		d.indexes[n], _ = OpenIndex(uint64(n+2), nil, 0, 0)
+		d.indexes[n], _ = OpenChangeIndex(uint64(n+2), nil, 0, 0)
 	}
 	d.write(deepKeys, func(i int) int { return i })
 	return d
@@ -77,11 +77,11 @@ func (f *fixture) rest() Stats {
 
 // measure does some work on each range, and reports its cost for each of so many versions, compactions included.
 // Its samples in a profile have its name as the label "work".
-func (d *deepEngine) measure(name string, versions int, work func(x *Index)) {
+func (d *deepEngine) measure(name string, versions int, work func(x *ChangeIndex)) {
 	before, cpu, began := d.rest(), processorTime(), time.Now()
 	pprof.Do(d.b.Context(), pprof.Labels("work", name), func(context.Context) {
 		for n, x := range d.indexes {
-			d.view = View{Range: x.rangeID, Span: &pb.Span{Start: deepKey(n * deepKeys / deepRanges), End: deepKey((n + 1) * deepKeys / deepRanges)}, Index: *x}
+			d.view = View{Range: x.rangeID, Span: &pb.Span{Start: deepKey(n * deepKeys / deepRanges), End: deepKey((n + 1) * deepKeys / deepRanges)}, ChangeIndex: *x}
 			work(x)
 		}
 	})
@@ -94,7 +94,7 @@ func (d *deepEngine) measure(name string, versions int, work func(x *Index)) {
 	report("written-B", after.FlushedBytes+after.CompactedBytes-before.FlushedBytes-before.CompactedBytes)
 }
 
-func (d *deepEngine) rebuild(x *Index) {
+func (d *deepEngine) rebuild(x *ChangeIndex) {
 	for p, done := x.NewRebuild(), false; !done; {
 		d.read(func(r *Reader) {
 			edits, err := r.Rebuild(p, 2000, deepChunk)
@@ -110,7 +110,7 @@ func BenchmarkDeepCollection(b *testing.B) {
 		b.Run(fmt.Sprint(percent, "%"), func(b *testing.B) {
 			d, round := loadDeep(b), deepKeys*percent/100
 			d.scatter(5 * round)
-			d.measure("collect", round, func(*Index) {
+			d.measure("collect", round, func(*ChangeIndex) {
 				d.view.Threshold = deepKeys + int64(round)
 				d.collect(deepKeys, d.view.Threshold, 2000, func() {})
 			})
@@ -128,12 +128,12 @@ func BenchmarkDeepSettling(b *testing.B) {
 			for _, x := range d.indexes {
 				d.commit(func(b *Batch) { x.NoteRewind(m, nil); x.SkipRewind(b, m.At, deepChunk) })
 			}
-			d.measure("settle", damaged, func(x *Index) {
+			d.measure("settle", damaged, func(x *ChangeIndex) {
 				d.view.Markers, d.view.Rewound = []*pb.Marker{m}, m.At
 				p := x.BeginSettling(m)
 				d.pass(func(r *Reader, from []byte) (*Edits, []byte, error) { r.Continue(p); return r.Settle(from, 2000) }, func() {})
 			})
-			d.measure("index", damaged, func(x *Index) { d.view.Rewound = m.At; d.rebuild(x) })
+			d.measure("index", damaged, func(x *ChangeIndex) { d.view.Rewound = m.At; d.rebuild(x) })
 		})
 	}
 }
@@ -141,7 +141,7 @@ func BenchmarkDeepSettling(b *testing.B) {
 func BenchmarkDeepSnapshots(b *testing.B) {
 	d, receiver := loadDeep(b), openDeep(b)
 	d.scatter(deepKeys / 3)
-	d.measure("copy", int(d.now), func(x *Index) {
+	d.measure("copy", int(d.now), func(x *ChangeIndex) {
 		out, err := d.engine.NewOutgoing(x.rangeID, User, d.view.Span)
 		d.must(err)
 		in, err := receiver.engine.NewIncoming(x.rangeID, User, d.view.Span)
@@ -158,7 +158,7 @@ func BenchmarkDeepSnapshots(b *testing.B) {
 	})
 	d.fixture = receiver
 	for n, x := range d.indexes {
-		d.indexes[n], _ = OpenIndex(x.rangeID, nil, deepKeys, d.now)
+		d.indexes[n], _ = OpenChangeIndex(x.rangeID, nil, deepKeys, d.now)
 	}
 	d.measure("index", int(d.now), d.rebuild)
 }

@@ -34,7 +34,7 @@
 //
 // # Finding changes
 //
-// A walk over the keys that changed in some window follows the replica's index of changes (index.go),
+// A walk over the keys that changed in some window follows the replica's index of changes (change_index.go),
 // and where that has a gap, skips the blocks whose timestamps are all outside the window.
 //
 // # Secondary indexes

@@ -49,11 +49,11 @@ func (e *Engine) Scrubbed() (uint64, error) {
 	return id, closer.Close()
 }
 
-// DropIndex deletes a range's index of changes. Its replica must open a new one, without a record.
-func (b *Batch) DropIndex(rangeID uint64) {
+// DropChangeIndex deletes a range's index of changes. Its replica must open a new one, without a record.
+func (b *Batch) DropChangeIndex(rangeID uint64) {
 	lower, upper := indexBounds(rangeID)
 	b.check(b.batch.DeleteRange(lower, upper, nil))
-	b.DeleteRecord(rangeID, IndexRecord)
+	b.DeleteRecord(rangeID, ChangeIndexRecord)
 }
 
 // The facts of a change have its value if that is a number. Both halves of a split keep chunks with
@@ -64,7 +64,7 @@ func hasNumber(facts []byte) bool {
 }
 
 // TailHasValues reports whether the changes in memory have the value of a key in a set.
-func (x *Index) TailHasValues(set []*pb.Span) bool {
+func (x *ChangeIndex) TailHasValues(set []*pb.Span) bool {
 	for c := range x.tail.all() {
 		if hasNumber(c.facts) && keys.Has(set, c.key) {
 			return true
@@ -73,8 +73,8 @@ func (x *Index) TailHasValues(set []*pb.Span) bool {
 	return false
 }
 
-// IndexesWithValues returns the ranges whose chunks have the value of a key in a set.
-func (e *Engine) IndexesWithValues(set []*pb.Span) (rangeIDs []uint64, err error) {
+// ChangeIndexesWithValues returns the ranges whose chunks have the value of a key in a set.
+func (e *Engine) ChangeIndexesWithValues(set []*pb.Span) (rangeIDs []uint64, err error) {
 	lower, _ := indexBounds(0)
 	_, upper := indexBounds(math.MaxUint64)
 	it, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})

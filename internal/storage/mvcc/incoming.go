@@ -142,7 +142,7 @@ func (in *Incoming) add(key, value []byte) error {
 
 func (in *Incoming) addRecord(name string, key, value []byte) error {
 	isSpanDelete := strings.HasPrefix(name, SpanDeleteRecord)
-	if name == IndexRecord { // it speaks of the sender's chunks
+	if name == ChangeIndexRecord { // it speaks of the sender's chunks
 		return nil
 	} else if !isSpanDelete {
 		in.records = append(in.records, Record{name, bytes.Clone(value)})
@@ -184,23 +184,32 @@ func (in *Incoming) addToTable(key, value []byte) error {
 }
 
 func (in *Incoming) nextTable() error {
-	e := in.engine
-	fs := e.pebble.FS
-	if err := errors.Join(in.closeTable(), fs.MkdirAll(e.incomingDir(), 0o755)); err != nil {
+	if err := in.closeTable(); err != nil {
 		return err
 	}
-	path := fs.PathJoin(e.incomingDir(), fmt.Sprintf("%d.sst", e.tables.Add(1)))
+	path, paced, table, err := in.engine.createTable()
+	if err == nil {
+		in.paths, in.paced, in.table = append(in.paths, path), paced, table
+	}
+	return err
+}
+
+// createTable begins one that is to be ingested. paced may be nil.
+func (e *Engine) createTable() (path string, paced *pacedFile, _ *sstable.Writer, _ error) {
+	fs := e.pebble.FS
+	if err := fs.MkdirAll(e.incomingDir(), 0o755); err != nil {
+		return "", nil, nil, err
+	}
+	path = fs.PathJoin(e.incomingDir(), fmt.Sprintf("%d.sst", e.tables.Add(1)))
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return "", nil, nil, err
 	}
-	in.paths = append(in.paths, path)
-	in.paced, _ = file.(*pacedFile)
+	paced, _ = file.(*pacedFile)
 	// Syncing as it goes spares the Raft log's syncs one long wait behind the whole table.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.pebble.BytesPerSync})
 	options := e.pebble.MakeWriterOptions(len(e.pebble.Levels)-1, e.db.TableFormat())
-	in.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
-	return nil
+	return path, paced, sstable.NewWriter(objstorageprovider.NewFileWritable(file), options), nil
 }
 
 func (in *Incoming) closeTable() error {

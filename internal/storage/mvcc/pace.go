@@ -77,10 +77,10 @@ func (u *upkeep) setDebts(m *pebble.Metrics, waiting float64) {
 
 // Aside calls f, in which passes do not yield or end by time, and use the index only if told to. It is for checking the index.
 func (r *Reader) Aside(indexed bool, f func()) {
-	index, yield, late, ration := r.view.Index, r.yield, r.late, r.ration
+	index, yield, late, stepsLeft := r.view.ChangeIndex, r.yield, r.late, r.stepsLeft
 	if r.yield, r.late = func() {}, nil; !indexed {
-		r.view.Index = Index{}
+		r.view.ChangeIndex = ChangeIndex{}
 	}
 	f()
-	r.view.Index, r.yield, r.late, r.ration = index, yield, late, ration
+	r.view.ChangeIndex, r.yield, r.late, r.stepsLeft = index, yield, late, stepsLeft
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -177,5 +178,20 @@ func TestScrubReachesPostings(t *testing.T) {
 	files, err := sought.Files(fs, "data")
 	if f.must(err); !posted || len(files) > 0 {
 		t.Errorf("the value was posted: %v, and is left in %v", posted, files)
+	}
+}
+
+// Pebble keeps a manifest until its edits have named as many tables as there are.
+func TestScrubOfManyTablesTakesFewFlushes(t *testing.T) {
+	f, get := manyTables(t, Options{FS: vfs.NewMem(), Dir: "data", ManualFlush: true}, 600, 1)
+	f.must(f.engine.db.Set(hadPostingsKey, nil, pebble.NoSync))
+	old, err := pebble.Peek("data", f.engine.options.FS)
+	f.must(err)
+	_, err = f.engine.Scrub(t.Context(), []*pb.Span{keys.Point([]byte("m"))})
+	f.must(err)
+	get()
+	_, err = f.engine.options.FS.Stat(old.ManifestFilename)
+	if m := f.engine.db.Metrics(); err == nil || m.Flush.Count > 3 || m.Total().TablesCount > 603 {
+		t.Errorf("after %d flushes there are %d tables, and the old manifest is left: %v", m.Flush.Count, m.Total().TablesCount, err == nil)
 	}
 }

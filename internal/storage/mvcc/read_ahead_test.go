@@ -10,7 +10,7 @@ import (
 
 func TestReadingAheadChangesNoAnswer(t *testing.T) {
 	f, x := indexed(t, 600)
-	f.view.Index = *x
+	f.view.ChangeIndex = *x
 	spans := []*pb.Span{keys.Prefix([]byte("k001")), keys.Prefix([]byte("k02"))} // the index names keys between them, and beyond
 	var found [2]int
 	for i := range found {

@@ -31,8 +31,8 @@ type View struct {
 	ReceiptsFrom int64
 	// Dividing says that SplitSpanDeletes has yet to finish with the range, so its span deletes cannot be read.
 	Dividing bool
-	// Index is a copy of the replica's, or zero if it keeps none.
-	Index Index
+	// ChangeIndex is a copy of the replica's, or zero if it keeps none.
+	ChangeIndex ChangeIndex
 }
 
 func (v *View) thresholds() Thresholds { return Thresholds{v.Threshold, v.Pinned} }
@@ -53,8 +53,8 @@ type Reader struct {
 	commits uint64
 	// threshold is that of the spans that the reader is confined to.
 	threshold int64
-	// ration is the work left; see Ration.
-	ration int
+	// stepsLeft is the work left; see LimitSteps.
+	stepsLeft int
 	// yield is called between the steps of a long pass.
 	yield func()
 	// late, if set, is asked then whether the pass must end.
@@ -79,7 +79,7 @@ func (e *Engine) NewReader(view View) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Reader{engine: e, view: view, sharedIterator: m, commits: m.commits, ration: math.MaxInt, yield: e.yield, abridgeAfter: chain.Short}
+	r := &Reader{engine: e, view: view, sharedIterator: m, commits: m.commits, stepsLeft: math.MaxInt, yield: e.yield, abridgeAfter: chain.Short}
 	if r.deadIndex = &e.dead; view.Space == User {
 		r.dead, r.seen = m.dead, m.seen
 	}
@@ -135,9 +135,9 @@ func (r *Reader) Close() error {
 	return nil
 }
 
-// Ration makes Get, ChangedSince and EachLive fail with LIMIT once they have together taken about
+// LimitSteps makes Get, ChangedSince and EachLive fail with LIMIT once they have together taken about
 // this many steps.
-func (r *Reader) Ration(steps int) { r.ration = steps }
+func (r *Reader) LimitSteps(steps int) { r.stepsLeft = steps }
 
 // KeySteps returns the steps that the reads of single keys have taken.
 func (r *Reader) KeySteps() int { return r.key.work }
@@ -162,8 +162,8 @@ func (r *Reader) BoundChains() { r.longestChain = longestChain(r.engine.options.
 // AbridgeAfter has an abridged chain keep more than so many of its newest writes as they are. So it is longer than that if the whole one is.
 func (r *Reader) AbridgeAfter(writes int) { r.abridgeAfter = writes }
 
-func (r *Reader) checkRation() error {
-	if r.ration > 0 {
+func (r *Reader) checkSteps() error {
+	if r.stepsLeft > 0 {
 		return nil
 	}
 	return pb.Errorf(pb.Code_LIMIT, "the conditions and deleted spans read too much of one range: use fewer or narrower ones")
@@ -216,7 +216,7 @@ func (r *Reader) Get(key []byte, at int64) (*pb.Version, error) {
 
 // GetReserved is Get for a caller that may have no memory for the value. It copies the value only if reserve accepts its length.
 func (r *Reader) GetReserved(key []byte, at int64, reserve func(bytes int) error) (*pb.Version, error) {
-	if err := cmp.Or(readable(at, r.view.thresholds().OfKey(key)), r.checkRation()); err != nil {
+	if err := cmp.Or(readable(at, r.view.thresholds().OfKey(key)), r.checkSteps()); err != nil {
 		return nil, err
 	}
 	var v *pb.Version
@@ -231,7 +231,7 @@ func (r *Reader) GetReserved(key []byte, at int64, reserve func(bytes int) error
 	if err = cmp.Or(err, refusal); err != nil {
 		return nil, err
 	}
-	r.ration -= len(v.Value) / bytesPerStep
+	r.stepsLeft -= len(v.Value) / bytesPerStep
 	return v, nil
 }
 
@@ -262,7 +262,7 @@ func (r *Reader) FindRequests(key []byte, after int64, found map[Request]int64) 
 func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, error) {
 	changed := false
 	walk := Walk{Spans: []*pb.Span{span}, After: since, UpTo: math.MaxInt64, Budget: budget + min(4*seekWork, math.MaxInt-budget)}
-	if err := cmp.Or(readable(since, r.view.thresholds().Of(span)), r.checkRation()); err != nil {
+	if err := cmp.Or(readable(since, r.view.thresholds().Of(span)), r.checkSteps()); err != nil {
 		return false, err
 	}
 	resume, err := r.Each(walk, func(*Cursor) bool {
@@ -278,13 +278,13 @@ func (r *Reader) ChangedSince(span *pb.Span, since int64, budget int) (bool, err
 // EachLive calls visit with the keys in span that exist now, which it must copy to keep. It fails with LIMIT if there are more than limit.
 func (r *Reader) EachLive(span *pb.Span, limit int, visit func(key []byte)) error {
 	found := 0
-	walk := Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Live: true, Budget: r.ration, onlyLiveCount: true}
+	walk := Walk{Spans: []*pb.Span{span}, UpTo: math.MaxInt64, Live: true, Budget: r.stepsLeft, onlyLiveCount: true}
 	_, err := r.Each(walk, func(c *Cursor) bool {
 		visit(c.Key())
 		found++
 		return found <= limit
 	})
-	if err = cmp.Or(err, r.checkRation()); err == nil && found > limit {
+	if err = cmp.Or(err, r.checkSteps()); err == nil && found > limit {
 		return pb.Errorf(pb.Code_LIMIT, "%s holds more than %d keys", keys.Format(span), limit)
 	}
 	return err

@@ -33,9 +33,9 @@ type Restorer struct {
 }
 
 // NewRestorer begins to restore a range of users' keys. Of the index's plan it takes all but After: see AddVersion.
-func (e *Engine) NewRestorer(desc *pb.Range, index IndexPlan) (*Restorer, error) {
+func (e *Engine) NewRestorer(desc *pb.Range, index ChangeIndexPlan) (*Restorer, error) {
 	in, err := e.NewIncoming(desc.Id, User, desc.Span)
-	return &Restorer{engine: e, desc: desc, sorted: in, batch: e.NewBatch(), index: indexBuilder{IndexPlan: index, rangeID: desc.Id}}, err
+	return &Restorer{engine: e, desc: desc, sorted: in, batch: e.NewBatch(), index: indexBuilder{ChangeIndexPlan: index, rangeID: desc.Id}}, err
 }
 
 // AddVersion stores a version of a copy whose time starts after from. One at or below that may be in another copy too.

@@ -34,7 +34,8 @@ type cut struct {
 //
 // The split halves the bytes, unless the newest writes are all on one side, as with ascending keys. The
 // other side will then not grow, so it gets up to full bytes, or a multiple of that. A full of 0 always halves.
-func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err error) {
+// It falls between the groups that are kept together, unless the view holds only one.
+func (r *Reader) SplitKey(full uint64, together keys.Together) (key []byte, left, total uint64, err error) {
 	lower, upper := r.view.Space.bounds(r.view.Span)
 	it, err := r.clone(lower, upper)
 	if err != nil {
@@ -42,7 +43,7 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 	}
 	var (
 		cuts      []cut
-		last      cut // the start of the present key
+		last      cut // the start of the present key, or of its group
 		gap, next uint64
 		asked     = keys.Overlap(r.view.Span, keys.ReceiptKeys()) // it could be split among those
 	)
@@ -51,12 +52,15 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 		if !ok {
 			return nil, 0, 0, errors.Join(errMalformed, it.Close())
 		}
-		if name := nameOf(prefix); total == 0 || !bytes.Equal(name, last.key) {
+		if total == 0 && len(together) > 0 && bytes.Equal(together.Start(nameOf(prefix)), together.Start(r.lastKey(lower, upper))) {
+			together = nil
+		}
+		if name := together.Start(nameOf(prefix)); total == 0 || !bytes.Equal(name, last.key) {
 			last = cut{append(last.key[:0], name...), total, at}
 		}
 		total += uint64(len(it.Key()) + valueSize(it))
 		if !asked && last.left == 0 && total > longKey {
-			if asked = true; r.endsWith(last.key, lower, upper) {
+			if asked = true; bytes.Equal(last.key, r.lastKey(lower, upper)) {
 				return nil, 0, 0, errors.Join(ErrOneKey, it.Close())
 			}
 		}
@@ -85,19 +89,21 @@ func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err erro
 	return r.countReceipts(key, left, total)
 }
 
-// endsWith reports whether a key is surely the last within some bounds.
-func (r *Reader) endsWith(key, lower, upper []byte) bool {
+// lastKey returns the last key within some bounds, or nil if it cannot tell.
+func (r *Reader) lastKey(lower, upper []byte) (key []byte) {
 	it, err := r.clone(lower, upper)
 	if err != nil {
-		return false
+		return nil
 	}
-	var prefix []byte
-	ok := it.Last()
-	if ok {
-		prefix, _, ok = splitVersion(it.Key())
+	if it.Last() {
+		if prefix, _, ok := splitVersion(it.Key()); ok {
+			key = bytes.Clone(nameOf(prefix))
+		}
 	}
-	ok = ok && bytes.Equal(nameOf(prefix), key)
-	return it.Close() == nil && ok
+	if it.Close() != nil {
+		return nil
+	}
+	return key
 }
 
 // countReceipts corrects a split of the view's versions for its receipts. Those under receipt keys are taken to lie above

@@ -65,7 +65,7 @@ func (r *afterRewind) value(key []byte, c *mvcc.Cursor) (_ *mvcc.Stored, at int6
 		goes = r.decide(&r.one)
 	}
 	if !goes { // it has probably been built on the damage, and a look beneath would cost the chain a seek back
-		r.hold(c, v)
+		r.copyValue(c, v)
 	} else if before := c.Before(v); before.At <= r.To {
 		return r.rewound(c.Load(before))
 	}
@@ -91,8 +91,8 @@ func (r *afterRewind) rewound(s *mvcc.Stored) (*mvcc.Stored, int64) {
 	return &r.given, r.at
 }
 
-// hold copies a version while the cursor is there, which saves a seek back.
-func (r *afterRewind) hold(c *mvcc.Cursor, v mvcc.Version) {
+// copyValue copies a version while the cursor is there, which saves a seek back.
+func (r *afterRewind) copyValue(c *mvcc.Cursor, v mvcc.Version) {
 	s := c.Load(v)
 	r.held.Exists, r.held.Value, r.held.Tag, r.held.User = s.Exists, append(r.held.Value[:0], s.Value...), s.Tag, s.User
 }

@@ -29,7 +29,7 @@ type bench struct {
 	now    int64
 	view   mvcc.View
 	// indexes, if any, are those of ranges with rangeKeys keys each.
-	indexes   []*mvcc.Index
+	indexes   []*mvcc.ChangeIndex
 	rangeKeys int
 	keyBuf    [32]byte
 	value     [256]byte
@@ -88,7 +88,7 @@ const chunkBytes = 32 << 10
 func (b *bench) keepIndexes(ranges, keys int) {
 	b.rangeKeys = keys / ranges
 	for i := range ranges {
-		x, err := mvcc.OpenIndex(uint64(2+i), nil, 0, 0)
+		x, err := mvcc.OpenChangeIndex(uint64(2+i), nil, 0, 0)
 		b.must(err)
 		b.indexes = append(b.indexes, x)
 	}
@@ -166,7 +166,7 @@ func (b *bench) run(p *pb.Page, want int) {
 func (b *bench) runByRange(p *pb.Page, ranges, keys, want int) {
 	for i := range ranges {
 		if b.view.Span = b.span(i*(keys/ranges), (i+1)*(keys/ranges)); b.indexes != nil {
-			b.view.Index = *b.indexes[i]
+			b.view.ChangeIndex = *b.indexes[i]
 		}
 		p.Spans = []*pb.Span{b.view.Span}
 		want -= b.count(p)

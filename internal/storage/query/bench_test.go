@@ -206,14 +206,14 @@ func BenchmarkSnapshots(tb *testing.B) {
 	group.SetLimit(16)
 	for i := range n / rangeKeys {
 		span := b.span(i*rangeKeys, (i+1)*rangeKeys)
-		group.Go(func() error { return copyRange(b.engine, to.engine, uint64(i), span, 1<<20, mvcc.IndexPlan{}) })
+		group.Go(func() error { return copyRange(b.engine, to.engine, uint64(i), span, 1<<20, mvcc.ChangeIndexPlan{}) })
 	}
 	b.must(group.Wait())
 	b.ReportMetric(float64(n/rangeKeys)/time.Since(start).Seconds(), "small/s")
 	to.run(scan(b.now, false), n)
 
 	start = time.Now()
-	b.must(copyRange(b.engine, to.engine, 1, keys.All(), 1<<20, mvcc.IndexPlan{}))
+	b.must(copyRange(b.engine, to.engine, 1, keys.All(), 1<<20, mvcc.ChangeIndexPlan{}))
 	b.ReportMetric(float64(b.engine.DiskBytes())/1e6/time.Since(start).Seconds(), "large-MB/s")
 	to.run(scan(b.now, false), n)
 }

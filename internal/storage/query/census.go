@@ -117,6 +117,17 @@ func censusBytes(c *pb.Census) int { return len(c.Writes) + 4*len(c.Alone) }
 
 func (c *chainsPage) count(writes []chain.Write) { c.enter(c.result.Census, writes) }
 
+// countRead counts a key's writes. An undo may pass on a census that would be dear to read again, to be divided by time. Such a
+// census therefore has the time of a write that stands alone too.
+func (c *chainsPage) countRead(cursor *mvcc.Cursor, writes []chain.Write) {
+	if q := c.query; q.Abridged && q.CensusLimit != 0 && q.Rule.GetUndoes() != 0 && !cursor.FromIndex() {
+		for i := range writes {
+			writes[i].Alone = writes[i].Alone && writes[i].SpanSum != 0 // with that sum it would seem to lack its span deletes
+		}
+	}
+	c.count(writes)
+}
+
 func (c *chainsPage) enter(census *pb.Census, writes []chain.Write) {
 	if chain.Enter(census, writes, c.query.To); c.query.CensusLimit != 0 {
 		c.checksum.Enter(writes, c.query.Tally)

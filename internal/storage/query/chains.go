@@ -214,7 +214,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 	}
 	part := &chain.Chain{Key: cursor.Key(), Base: writes.Base, Writes: c.writes[skip:end]}
 	if !q.Locate && !q.OpenAdds {
-		c.count(part.Writes)
+		c.countRead(cursor, part.Writes)
 	}
 	switch {
 	case q.OpenAdds:

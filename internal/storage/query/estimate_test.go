@@ -19,7 +19,7 @@ func TestAnEstimateComparesFewKeysAndCountsEveryWrite(t *testing.T) {
 	engine, err := mvcc.Open(mvcc.Options{FS: vfs.NewMem(), Dir: "data", ManualFlush: true})
 	w.must(err)
 	defer func() { w.must(engine.Close()) }()
-	index, err := mvcc.OpenIndex(2, nil, 1, 1)
+	index, err := mvcc.OpenChangeIndex(2, nil, 1, 1)
 	w.must(err)
 	batch, now := engine.NewBatch(), int64(1)
 	write := func(tag string, first, end int, exists bool) {
@@ -48,7 +48,7 @@ func TestAnEstimateComparesFewKeysAndCountsEveryWrite(t *testing.T) {
 		},
 	} {
 		run := func(estimate bool, work int) *pb.PageResult {
-			reader, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Threshold: 1, Index: *index})
+			reader, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Threshold: 1, ChangeIndex: *index})
 			w.must(err)
 			defer func() { w.must(reader.Close()) }()
 			request := page(estimate)

@@ -127,11 +127,11 @@ func (r *reverter) read(c *mvcc.Cursor) (base pastWrite, _ error) {
 		switch {
 		case v.At <= r.after:
 			slices.Reverse(r.past)
-			return r.hold(pastWrite{}, s), nil
+			return r.copyValue(pastWrite{}, s), nil
 		case s.RewoundTo != 0 || len(r.past) > r.LongChain:
 			return r.readChain(c)
 		default:
-			w := r.hold(pastWrite{}, s)
+			w := r.copyValue(pastWrite{}, s)
 			r.links = c.AppendWrites(r.links[:0], v)
 			for _, w.Write = range slices.Backward(r.links) {
 				w.chosen = r.chooses(&w.Write)
@@ -176,19 +176,19 @@ func (r *reverter) readChain(c *mvcc.Cursor) (base pastWrite, _ error) {
 	}
 	for i := len(r.past) - 1; i >= 0 && !r.query.Tally; i-- { // only now, since reading a version may replay the key again
 		if w := &r.past[i]; w.Kind != chain.Add {
-			*w = r.hold(*w, c.Load(c.AsOf(w.At)))
+			*w = r.copyValue(*w, c.Load(c.AsOf(w.At)))
 		}
 		if i%versionsPerYield == versionsPerYield-1 {
 			r.reader.Yield()
 		}
 	}
-	return r.hold(pastWrite{}, c.Load(c.Holding(value))), nil
+	return r.copyValue(pastWrite{}, c.Load(c.Holding(value))), nil
 }
 
 var anyFix = &pb.Filter{TagPrefixes: []string{pb.FixTagPrefix}}
 
-// hold copies a write's value, if there is room.
-func (r *reverter) hold(w pastWrite, s *mvcc.Stored) pastWrite {
+// copyValue copies a write's value, if there is room.
+func (r *reverter) copyValue(w pastWrite, s *mvcc.Stored) pastWrite {
 	w.Kind, w.Number = chain.KindOf(s.Exists, s.Value)
 	if w.held = !r.query.Tally && len(r.values) <= historyPages*max(r.Bytes, NodeLimits.Bytes); w.held {
 		w.from, r.values = len(r.values), append(r.values, s.Value...)

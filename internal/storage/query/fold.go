@@ -23,7 +23,7 @@ func (c *chainsPage) fold(cursor *mvcc.Cursor, form chain.Form, base chain.Value
 	} else if open == 0 || len(c.writes) > mostWrites {
 		return false
 	}
-	if c.count(c.writes); cursor.FromIndex() {
+	if c.countRead(cursor, c.writes); cursor.FromIndex() {
 		c.omitIfLarge(c.result.Census)
 	}
 	if form != 0 || !chain.Inert(base, c.writes, q.To) {

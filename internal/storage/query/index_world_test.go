@@ -18,7 +18,7 @@ func (w *world) startIndexing() {
 }
 
 // openIndex returns a replica's index as a node that starts would find it, or nil if the node keeps none.
-func (w *world) openIndex(n *node, id uint64) *mvcc.Index {
+func (w *world) openIndex(n *node, id uint64) *mvcc.ChangeIndex {
 	if !w.indexing || n != w.nodes[0] {
 		return nil
 	}
@@ -26,7 +26,7 @@ func (w *world) openIndex(n *node, id uint64) *mvcc.Index {
 	w.must(err)
 	var record []byte
 	for _, r := range records[id] {
-		if r.Key == mvcc.IndexRecord {
+		if r.Key == mvcc.ChangeIndexRecord {
 			record = r.Value
 		}
 	}
@@ -34,15 +34,15 @@ func (w *world) openIndex(n *node, id uint64) *mvcc.Index {
 	if w.fault == indexSurvivesACrash {
 		lastWrite = 0
 	}
-	index, err := mvcc.OpenIndex(id, record, w.model.threshold, lastWrite)
+	index, err := mvcc.OpenChangeIndex(id, record, w.model.threshold, lastWrite)
 	w.must(err)
 	index.NotesAdds = w.now%8 != 7
 	return index
 }
 
-func (r *replica) indexView() mvcc.Index {
+func (r *replica) indexView() mvcc.ChangeIndex {
 	if r.index == nil {
-		return mvcc.Index{}
+		return mvcc.ChangeIndex{}
 	}
 	return *r.index
 }
@@ -114,11 +114,11 @@ func (l *ledger) checkActivity() (err error) {
 }
 
 // indexPlan returns what a node indexes of a replica as that arrives.
-func (w *world) indexPlan(to *node, r *replica) mvcc.IndexPlan {
+func (w *world) indexPlan(to *node, r *replica) mvcc.ChangeIndexPlan {
 	if !w.indexing || to != w.nodes[0] {
-		return mvcc.IndexPlan{}
+		return mvcc.ChangeIndexPlan{}
 	}
-	plan := mvcc.IndexPlan{After: w.model.threshold, UpTo: w.now, ChunkBytes: 1 + int(w.now%3)*100, NotesAdds: true}
+	plan := mvcc.ChangeIndexPlan{After: w.model.threshold, UpTo: w.now, ChunkBytes: 1 + int(w.now%3)*100, NotesAdds: true}
 	for _, m := range r.markers {
 		plan.UpTo = min(plan.UpTo, m.At-1)
 	}

@@ -171,9 +171,9 @@ func (r *premisesPage) list(c *mvcc.Cursor) bool {
 // listOverwrites does that for the present key. The asker must tell whether anything of their transactions is left.
 func (r *premisesPage) listOverwrites() {
 	began := r.size
-	for _, w := range r.writes[r.first:] {
+	for _, w := range r.writes[min(r.first+1, len(r.writes)):] {
 		switch {
-		case w.On || w.Flips || w.Kind == chain.Add || !r.mayStay(&w) || r.rule.Undoes == 0 && w.Chosen(r.rule.Filter):
+		case w.On != w.Flips || w.Kind == chain.Add || !r.mayStay(&w) || r.rule.Undoes == 0 && w.Chosen(r.rule.Filter):
 		case r.size-began > r.Bytes:
 			r.result.UncheckedTransactions++
 		default:

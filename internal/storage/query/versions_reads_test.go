@@ -26,7 +26,7 @@ func TestIncrementsAndFeedsReadOnlyWhatTheyList(t *testing.T) {
 	options, random := mvcc.Options{FS: vfs.NewMem(), Dir: "data", ManualFlush: true}, rand.NewChaCha8([32]byte{})
 	engine, err := mvcc.Open(options)
 	must(err)
-	index, err := mvcc.OpenIndex(2, nil, loaded, loaded)
+	index, err := mvcc.OpenChangeIndex(2, nil, loaded, loaded)
 	must(err)
 	b, v := engine.NewBatch(), mvcc.Stored{Exists: true, Value: make([]byte, 200)}
 	for i := range stored {
@@ -62,7 +62,7 @@ func TestIncrementsAndFeedsReadOnlyWhatTheyList(t *testing.T) {
 	} {
 		engine, err = mvcc.Open(options)
 		must(err)
-		reader, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), Index: *index, Threshold: loaded})
+		reader, err := engine.NewReader(mvcc.View{Range: 2, Span: keys.All(), ChangeIndex: *index, Threshold: loaded})
 		must(err)
 		reads = 0
 		request := &pb.Page{Spans: []*pb.Span{keys.All()}, At: loaded + written, Query: &pb.Page_Versions{Versions: c.query}}

@@ -69,7 +69,7 @@ type replica struct {
 	fixes      []*pb.StagedFix
 	rewound    int64
 	collected  int64
-	index      *mvcc.Index
+	index      *mvcc.ChangeIndex
 	rebuild    *mvcc.Rebuild
 	settlePass *mvcc.SettlePass
 	// The passes in progress.
@@ -330,7 +330,7 @@ func (w *world) snapshot(i int) {
 	}
 }
 
-func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int, index mvcc.IndexPlan) error {
+func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int, index mvcc.ChangeIndexPlan) error {
 	out, err := from.NewOutgoing(id, mvcc.User, span)
 	if err != nil {
 		return err
@@ -338,7 +338,7 @@ func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int, 
 	defer out.Close()
 	in, err := to.NewIncoming(id, mvcc.User, span)
 	if err == nil {
-		in.BuildIndex(func([]mvcc.Record) mvcc.IndexPlan { return index })
+		in.BuildChangeIndex(func([]mvcc.Record) mvcc.ChangeIndexPlan { return index })
 	}
 	for last := false; !last && err == nil; {
 		var data []byte
@@ -350,14 +350,14 @@ func copyRange(from, to *mvcc.Engine, id uint64, span *pb.Span, pieceBytes int, 
 		_, err = in.Commit(span)
 	}
 	if err == nil {
-		_, err = in.StoreIndex(nil)
+		_, err = in.StoreChangeIndex(nil)
 	}
 	return err
 }
 
 func (w *world) read(n *node, r *replica, markers []*pb.Marker, f func(*mvcc.Reader)) {
 	view := mvcc.View{
-		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Fixes: r.fixes, Threshold: w.model.threshold, Rewound: r.rewound, Index: r.indexView(),
+		Range: r.id, Span: r.span, Markers: markers, Staged: r.staged, Fixes: r.fixes, Threshold: w.model.threshold, Rewound: r.rewound, ChangeIndex: r.indexView(),
 	}
 	if w.pinning && w.highest > view.Threshold {
 		view.Threshold, view.Pinned = w.highest, []*pb.Pinned_Part{{Span: r.span, Threshold: w.model.threshold}}
@@ -415,7 +415,7 @@ func (w *world) collect(n *node, r *replica) {
 	w.read(n, r, markers, func(reader *mvcc.Reader) {
 		edits, resume, err := reader.Collect(r.collectFrom, r.collectSince, r.collectTo, w.budget())
 		if w.must(err); resume == nil {
-			w.must(reader.CollectIndex(edits, r.collectTo))
+			w.must(reader.CollectChangeIndex(edits, r.collectTo))
 		}
 		r.pending = func(b *mvcc.Batch) {
 			b.Apply(edits)
@@ -457,7 +457,7 @@ func (w *world) drain(n *node) error {
 		var got uint64
 		w.read(n, r, nil, func(reader *mvcc.Reader) {
 			var err error
-			_, _, got, err = reader.SplitKey(0)
+			_, _, got, err = reader.SplitKey(0, nil)
 			w.must(err)
 		})
 		if want := w.neededBytes(r.span); got != want {

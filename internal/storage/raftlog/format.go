@@ -14,7 +14,7 @@ import (
 //	header  = magic[8] version[4] salt[4] start[8] slotBytes[4] checksum[4]
 //	frame   = headerChecksum[4] bodyChecksum[4] length[8] durable[8] record...
 //	record  = groupRecord range member term vote commit prevIndex prevTerm count entry...
-//	        | removeRecord range | ceilingRecord timestamp | floorRecord position | lifeRecord node life
+//	        | removeRecord range | clockBoundRecord timestamp | floorRecord position | incarnationRecord node incarnation
 //	entry   = term size type[1] data
 //
 // A frame's header checksum also covers the segment's random salt and the frame's position. So neither the
@@ -39,9 +39,9 @@ const (
 const (
 	groupRecord byte = iota + 1
 	removeRecord
-	ceilingRecord
+	clockBoundRecord
 	floorRecord // the stream is needed only from this position on
-	lifeRecord
+	incarnationRecord
 )
 
 var (

@@ -10,7 +10,7 @@ func TestHeldEntriesOutlastTheLogUntilReleaseOrARestart(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	l := must(Open(small(fs)))
 	held, busy := l.Group(1, 1, 0, 0), l.Group(2, 1, 0, 0)
-	l.Hold(map[*Group]uint64{held: 0})
+	l.Retain(map[*Group]uint64{held: 0})
 	for range 50 {
 		for _, g := range []*Group{held, busy} {
 			fill(g, 2)
@@ -24,7 +24,7 @@ func TestHeldEntriesOutlastTheLogUntilReleaseOrARestart(t *testing.T) {
 
 	restarted := afterKill(fs)
 	must(Open(small(restarted)))
-	l.Hold(nil)
+	l.Retain(nil)
 	l.Seal()
 	must(l.Sync())
 	if a, b := len(must(restarted.List("log"))), len(must(fs.List("log"))); a > 5 || b > 5+maxSpares || l.AsideBytes() > 0 {

@@ -50,10 +50,10 @@ type Options struct {
 
 // Log holds the entries and hard states of many Raft groups.
 type Log struct {
-	opts    Options
-	groups  map[uint64]*Group // by range id
-	ceiling int64
-	lives   map[uint32]uint64 // by node
+	opts         Options
+	groups       map[uint64]*Group // by range id
+	clockBound   int64
+	incarnations map[uint32]uint64 // by node
 
 	// mu guards the stream against Groups that are used at once.
 	mu         sync.Mutex
@@ -77,7 +77,7 @@ func Open(opts Options) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the Raft log: %w", err)
 	}
-	l := &Log{opts: opts, groups: map[uint64]*Group{}, lives: map[uint32]uint64{}}
+	l := &Log{opts: opts, groups: map[uint64]*Group{}, incarnations: map[uint32]uint64{}}
 	l.writer.folder = dir
 	if err := l.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", opts.Dir, err), dir.close())
@@ -148,14 +148,14 @@ func (l *Log) forget(rangeID uint64) {
 	}
 }
 
-// SetCeiling logs the node's clock ceiling.
-func (l *Log) SetCeiling(ceiling int64) {
-	l.ceiling = ceiling
-	l.record(ceilingRecord, uint64(ceiling))
+// SetClockBound logs the node's clock bound.
+func (l *Log) SetClockBound(clockBound int64) {
+	l.clockBound = clockBound
+	l.record(clockBoundRecord, uint64(clockBound))
 }
 
-// Ceiling returns the last value given to SetCeiling, or 0.
-func (l *Log) Ceiling() int64 { return l.ceiling }
+// ClockBound returns the last value given to SetClockBound, or 0.
+func (l *Log) ClockBound() int64 { return l.clockBound }
 
 // Seal hands what is buffered to Sync and returns its sequence number: the last one again if nothing is.
 func (l *Log) Seal() uint64 {
@@ -182,7 +182,7 @@ func (l *Log) Synced() int64 { return int64(l.writer.durable) }
 
 // Close syncs what is buffered and closes the files. Nothing else may be using the log.
 func (l *Log) Close() error {
-	l.Hold(nil)
+	l.Retain(nil)
 	l.Seal()
 	_, err := l.Sync()
 	if err == nil && l.current != nil {

@@ -246,7 +246,7 @@ func TestReclaimCopiesLittle(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	group := append(appendFields(nil, uint64(groupRecord), 1, 1, 2, 0, 0, 0, 0, 1, 2, 2), 0, 'x')
 	f.Add(group, []byte("tail"))
-	f.Add(slices.Concat(group, group, []byte{removeRecord, 1, ceilingRecord, 9, floorRecord, 0}), make([]byte, 50))
+	f.Add(slices.Concat(group, group, []byte{removeRecord, 1, clockBoundRecord, 9, floorRecord, 0}), make([]byte, 50))
 	f.Add(group[:len(group)-1], []byte{})
 	f.Add(append(appendFields(nil, uint64(groupRecord), 1, 1, 2, 0, 0, math.MaxUint64, 0, 1, 2, 2), 0, 'x'), []byte{})
 	f.Add([]byte("0"), []byte{})

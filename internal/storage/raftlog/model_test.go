@@ -34,16 +34,16 @@ func (m modelGroup) term(index uint64) uint64 {
 }
 
 type model struct {
-	groups  map[uint64]modelGroup
-	ceiling int64
+	groups     map[uint64]modelGroup
+	clockBound int64
 }
 
-func (m model) clone() model { return model{maps.Clone(m.groups), m.ceiling} }
+func (m model) clone() model { return model{maps.Clone(m.groups), m.clockBound} }
 
 // differs says how l departs from m. The log may have dropped flushed entries, and may know an older commit.
 func (m model) differs(l *Log) error {
-	if len(l.groups) != len(m.groups) || l.Ceiling() != m.ceiling {
-		return fmt.Errorf("%d groups and ceiling %d, want %d and %d", len(l.groups), l.Ceiling(), len(m.groups), m.ceiling)
+	if len(l.groups) != len(m.groups) || l.ClockBound() != m.clockBound {
+		return fmt.Errorf("%d groups and clock bound %d, want %d and %d", len(l.groups), l.ClockBound(), len(m.groups), m.clockBound)
 	}
 	for id, want := range m.groups {
 		g := l.groups[id]
@@ -154,15 +154,15 @@ func (w *world) step() {
 	case n < 55:
 		w.stepGroup(w.rng.Uint64N(5))
 	case n < 58:
-		w.now.ceiling++
-		w.log.SetCeiling(w.now.ceiling)
+		w.now.clockBound++
+		w.log.SetClockBound(w.now.clockBound)
 	case n < 75:
 		w.seal()
 	case n < 85:
 		w.sync()
 	case n < 92:
 		held := map[*Group]uint64{}
-		for g, after := range w.log.aside.holds {
+		for g, after := range w.log.aside.retained {
 			held[g] = max(after, g.base.index) + 1
 		}
 		if err := w.log.Reclaim(w.rng.Int64N(4 * w.opts.SegmentBytes)); err != nil {
@@ -195,13 +195,13 @@ func (w *world) step() {
 }
 
 func (w *world) hold() {
-	holds := map[*Group]uint64{}
+	retained := map[*Group]uint64{}
 	for id := range uint64(5) {
 		if g := w.log.groups[id]; g != nil && w.rng.IntN(3) == 0 {
-			holds[g] = w.rng.Uint64N(g.last() + 1)
+			retained[g] = w.rng.Uint64N(g.last() + 1)
 		}
 	}
-	w.log.Hold(holds)
+	w.log.Retain(retained)
 }
 
 func (w *world) stepGroup(id uint64) {

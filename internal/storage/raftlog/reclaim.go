@@ -47,9 +47,9 @@ func (l *Log) Reclaim(keepBytes int64) error {
 			return err
 		}
 	}
-	l.SetCeiling(l.ceiling)
-	for node, life := range l.Lives() {
-		l.SetLife(node, life)
+	l.SetClockBound(l.clockBound)
+	for node, incarnation := range l.Incarnations() {
+		l.SetIncarnation(node, incarnation)
 	}
 	l.record(floorRecord, floor)
 	l.open.retires = append(l.open.retires, l.segments[:n]...)

@@ -160,11 +160,11 @@ func (r *recovery) record(kind uint64, d *decoder) bool {
 		r.group(d)
 	case uint64(removeRecord):
 		r.log.forget(d.field())
-	case uint64(ceilingRecord):
-		r.log.ceiling = int64(d.field())
-	case uint64(lifeRecord):
+	case uint64(clockBoundRecord):
+		r.log.clockBound = int64(d.field())
+	case uint64(incarnationRecord):
 		node := uint32(d.field())
-		r.log.lives[node] = d.field()
+		r.log.incarnations[node] = d.field()
 	case uint64(floorRecord):
 		r.floor = d.field()
 	default:

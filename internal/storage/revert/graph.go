@@ -72,7 +72,7 @@ func (g *Graph) AddKey(claims []Claim, links []Link) {
 
 // Solve follows the last AddKey.
 func (g *Graph) Solve() {
-	g.hold()
+	g.markStaying()
 	start := 0
 	for _, end := range g.ends {
 		going := slices.DeleteFunc(g.shared[start:end], func(s sharer) bool { return g.txns[s.txn].stays })
@@ -88,8 +88,8 @@ func (g *Graph) Solve() {
 	g.links, g.shared, g.ends = nil, nil, nil
 }
 
-// hold marks every transaction that one which stays leads to.
-func (g *Graph) hold() {
+// markStaying marks every transaction that one which stays leads to.
+func (g *Graph) markStaying() {
 	slices.SortFunc(g.links, func(a, b edge) int { return cmp.Compare(a.later, b.later) })
 	var pending []int32
 	for i := range g.txns {

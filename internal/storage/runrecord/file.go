@@ -137,7 +137,7 @@ func (f *File) Save(p Part, data []byte) error {
 
 // Close unlocks the file, and removes it if it is void. The counters must no longer be in use.
 func (f *File) Close() (err error) {
-	if f.Counters().Life.Load() == 0 {
+	if f.Counters().Incarnation.Load() == 0 {
 		err = os.RemoveAll(f.file.Name())
 	}
 	return errors.Join(err, unix.Munmap(f.mapped), f.file.Close())

@@ -32,7 +32,7 @@ func check(t *testing.T, err error) {
 func TestRecordLastsUntilItIsVoid(t *testing.T) {
 	dir := memoryDir(t)
 	f := open(t, dir, "data")
-	f.Counters().Life.Store(7)
+	f.Counters().Incarnation.Store(7)
 	check(t, f.Save(Clocks, []byte("torn")))
 	check(t, f.Save(Replicas, []byte("a long list")))
 	check(t, f.Save(Replicas, []byte("a list")))
@@ -44,10 +44,10 @@ func TestRecordLastsUntilItIsVoid(t *testing.T) {
 	check(t, f.Close())
 
 	f = open(t, dir, "./data")
-	if life, clocks, list := f.Counters().Life.Load(), f.Load(Clocks), f.Load(Replicas); life != 7 || clocks != nil || string(list) != "a list" {
-		t.Errorf("the record has %d, %q and %q", life, clocks, list)
+	if incarnation, clocks, list := f.Counters().Incarnation.Load(), f.Load(Clocks), f.Load(Replicas); incarnation != 7 || clocks != nil || string(list) != "a list" {
+		t.Errorf("the record has %d, %q and %q", incarnation, clocks, list)
 	}
-	f.Counters().Life.Store(0)
+	f.Counters().Incarnation.Store(0)
 	check(t, f.Close())
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("%v is left", left)
@@ -57,7 +57,7 @@ func TestRecordLastsUntilItIsVoid(t *testing.T) {
 func TestAbandonedRecordIsRemoved(t *testing.T) {
 	dir := memoryDir(t)
 	f := open(t, dir, "gone")
-	f.Counters().Life.Store(7)
+	f.Counters().Incarnation.Store(7)
 	check(t, f.Close())
 	check(t, os.Chtimes(f.file.Name(), time.Time{}, time.Now().Add(-2*abandonedAfter)))
 	check(t, open(t, dir, "data").Close())

@@ -12,8 +12,8 @@ import (
 
 // Counters are the part of a record that changes too often for a system call. A store is in the record as soon as it is made.
 type Counters struct {
-	// Life is the boot id of the process that keeps the record, or 0 if the record is void.
-	Life atomic.Uint64
+	// Incarnation is the boot id of the process that keeps the record, or 0 if the record is void.
+	Incarnation atomic.Uint64
 	// Synced is the length of the durable Raft log. It is stored before anything in that is acknowledged.
 	Synced atomic.Uint64
 	// Turn is the last turn in which a packet may have left.

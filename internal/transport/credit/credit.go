@@ -17,7 +17,10 @@
 // Clients hold back further while their node says that it has one: see gauge.go.
 package credit
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 const (
 	// An end may always have mostWrites without a grant, or mostUrgent for the sake of a heartbeat.
@@ -25,10 +28,13 @@ const (
 	// slack is the patience on a path of no length. It allows for leastRide, and for the scheduling of two processes.
 	slack = 4 * time.Millisecond
 	// A grant that was asked for may wait leastRide for a write to ride on. Behind a queue packets are dearer, so it may wait half
-	// of that. A client's answer then takes several round trips, so its grant may wait answerTrips times the queue.
-	leastRide, longestRide, answerTrips = 2 * time.Millisecond, 200 * time.Millisecond, 4
+	// of that. A client that rests has no use for its grant until it has.
+	leastRide, longestRide = 2 * time.Millisecond, 200 * time.Millisecond
 	// A client that is told of over longQueue has one write in flight, and rests for restTrips times the queue after it.
 	longQueue, restTrips, longestRest = 20 * time.Millisecond, 8, time.Second
+	// It goes on until the queue is down to drainedQueue. TCP sends an ACK of its own for a request that is not answered within
+	// 40 ms, so a queue that stood just under longQueue would cost a third more packets.
+	drainedQueue = longQueue / 3
 	// queueMemory is for how long a round trip says anything of the queue.
 	queueMemory = 3 * time.Second
 	// farthest caps the distance, since a connection that is made inside a queue takes that for it, until it drains.
@@ -52,17 +58,21 @@ type Mark struct {
 type Window struct {
 	// Feeds is set at either end of a connection between neighbours, and Tells at a node's end of one from a client.
 	Feeds, Tells *Gauge
+	// kept is the gauge's copy of the distance.
+	kept *atomic.Int64
 
 	sent, granted uint32
 	// oldest is about the oldest write without a grant, and asked is one that asked for one. The last was at wrote.
 	oldest, asked awaited
 	wrote         time.Duration
-	// The last round trip ended at measured, and was longer than the patience by queue. distance is the quickest.
-	distance, queue, measured time.Duration
+	// The last round trip took so long, ended at measured, and was longer than the patience by queue. distance is the quickest.
+	distance, took, queue, measured time.Duration
 	// last is the other end's last mark, which came at read. If owed, it has asked for a grant, which is due by then.
 	last      Mark
 	read, due time.Duration
 	owed      bool
+	// believed is the long queue that it has told of, or 0.
+	believed time.Duration
 }
 
 // awaited is a write that has had no grant, if pending.
@@ -76,7 +86,7 @@ func (a *awaited) settle(seen uint32) { a.pending = a.pending && int32(seen-a.wr
 
 // New returns the window of a connection whose handshake has shown a round trip.
 func New(now, roundTrip time.Duration) *Window {
-	return &Window{distance: min(roundTrip, farthest), measured: now}
+	return &Window{distance: min(roundTrip, farthest), took: roundTrip, measured: now}
 }
 
 func (w *Window) patience() time.Duration { return w.distance + w.distance/4 + slack }
@@ -85,12 +95,21 @@ func (w *Window) overdue(now time.Duration, a awaited) bool {
 	return a.pending && now-a.at > w.patience()
 }
 
-// told returns the queue that the other end has lately told of, if that is long, or else 0.
+// told returns the long queue that the other end has lately told of, or 0.
 func (w *Window) told(now time.Duration) time.Duration {
-	if w.last.Queue <= longQueue || now-w.read > queueMemory {
+	if now-w.read > queueMemory {
 		return 0
 	}
-	return w.last.Queue
+	return w.believed
+}
+
+// believe returns what a client makes of the queue that it is told of. One at the node's machine would delay this
+// connection too, so more than its round trip only shows that the neighbours' paths have grown.
+func (w *Window) believe(now, queue time.Duration) time.Duration {
+	if queue = min(queue, w.took); queue > longQueue || queue > drainedQueue && w.told(now) > 0 {
+		return max(queue, longQueue)
+	}
+	return 0
 }
 
 // rest returns for how much longer a client rests, if that is positive.
@@ -106,7 +125,7 @@ func (w *Window) Lull(now time.Duration) time.Duration {
 // terms returns how many writes may lack a grant, how long a grant may wait for a ride, and whether there is a queue.
 func (w *Window) terms(now time.Duration) (writes uint32, ride time.Duration, queued bool) {
 	if queue := w.told(now); queue > 0 {
-		return 1, min(answerTrips*queue, longestRide), true
+		return 1, min(restTrips*queue, longestRide), true
 	} else if w.queue > 0 && now-w.measured <= queueMemory {
 		return mostWrites, min(max(w.queue/2, leastRide), longestRide), true
 	}
@@ -141,7 +160,8 @@ func (w *Window) Write(now time.Duration) Mark {
 	if !w.oldest.pending {
 		w.oldest = awaited{true, w.sent, now}
 	}
-	if writes, ride, queued := w.terms(now); !w.asked.pending && w.sent-w.granted >= writes && (queued || w.overdue(now, w.oldest)) {
+	// A node that tells of a queue asks for no grant. That would be one more packet, and its answers are no more than the calls.
+	if writes, ride, queued := w.terms(now); m.Queue == 0 && !w.asked.pending && w.sent-w.granted >= writes && (queued || w.overdue(now, w.oldest)) {
 		w.asked, m.Within = awaited{true, w.sent, now}, ride
 	}
 	return m
@@ -161,8 +181,16 @@ func (w *Window) Grant(now time.Duration) Mark {
 
 func micros(d time.Duration) uint32 { return uint32(d / time.Microsecond) }
 
-// Read takes the other end's mark.
+func roundTripOf(now time.Duration, m Mark) time.Duration {
+	return time.Duration(max(int32(micros(now)-m.Echo), 0)) * time.Microsecond
+}
+
+// Read takes the other end's mark, as of when it arrived.
 func (w *Window) Read(now time.Duration, m Mark) {
+	if m.Echo != 0 {
+		w.took = roundTripOf(now, m)
+	}
+	w.believed = w.believe(now, m.Queue)
 	if w.last, w.read, w.granted = m, now, m.Seen; m.Within > 0 {
 		w.owed, w.due = true, now+m.Within
 	}
@@ -171,9 +199,9 @@ func (w *Window) Read(now time.Duration, m Mark) {
 	if m.Echo == 0 {
 		return
 	}
-	took := time.Duration(max(int32(micros(now)-m.Echo), 0)) * time.Microsecond
-	w.distance = min(w.distance+(now-w.measured)/ageing, took, farthest)
-	if w.queue, w.measured = max(took-w.patience(), 0), now; w.Feeds != nil {
+	w.distance = min(w.distance+(now-w.measured)/ageing, w.took, farthest)
+	if w.queue, w.measured = max(w.took-w.patience(), 0), now; w.Feeds != nil {
 		w.Feeds.take(now, w.queue)
+		w.kept.Store(int64(w.distance))
 	}
 }

@@ -13,6 +13,8 @@ const step = 100 * time.Microsecond
 type pair struct {
 	now, oneWay, every, jitter time.Duration
 	answers, urgent            bool
+	// readsEvery, if not 0, is how rarely the first end reads.
+	readsEvery time.Duration
 
 	ends    [2]*Window
 	flight  [2][]arrival
@@ -39,6 +41,9 @@ func (p *pair) run(d time.Duration) {
 	}
 	for end := p.now + d; p.now < end; p.now += step {
 		for i, w := range p.ends {
+			if i == 0 && p.readsEvery > 0 && p.now%p.readsEvery > 0 {
+				continue
+			}
 			for ; len(p.flight[i]) > 0 && p.flight[i][0].at <= p.now; p.flight[i] = slices.Delete(p.flight[i], 0, 1) {
 				if w.Read(p.now, p.flight[i][0].Mark); i == 1 && p.answers {
 					send(0, w.Write(p.now))
@@ -96,7 +101,8 @@ func TestAClientRestsOnlyWhileAllOfItsNodesNeighboursMeetAQueue(t *testing.T) {
 	gauge.Clients.Store(fewClients + 1)
 	links := []*pair{newPair(step, 20*time.Millisecond), newPair(step, 20*time.Millisecond)}
 	for _, l := range links {
-		l.ends[0].Feeds, l.answers = gauge, true
+		l.ends[0].Feed(gauge, "")
+		l.answers = true
 	}
 	const queue = 40 * time.Millisecond
 	for _, c := range []struct {
@@ -104,9 +110,11 @@ func TestAClientRestsOnlyWhileAllOfItsNodesNeighboursMeetAQueue(t *testing.T) {
 		client, first, second time.Duration
 		writes                int
 	}{
+		{"the node has half of a long queue", queue / 5, queue / 5, queue / 5, 40},
 		{"one neighbour is slow", step, queue, step, 40},
 		{"its own path has grown", queue, step, step, 40},
 		{"the node has a queue", queue, queue, queue, 3},
+		{"that has shrunk to half of a long one", queue / 5, queue / 5, queue / 5, 12},
 		{"that has gone", step, step, step, 40},
 	} {
 		client.oneWay, links[0].oneWay, links[1].oneWay = c.client, c.first, c.second
@@ -119,6 +127,66 @@ func TestAClientRestsOnlyWhileAllOfItsNodesNeighboursMeetAQueue(t *testing.T) {
 		}
 		if writes < c.writes || writes > c.writes+1 {
 			t.Errorf("when %s, the client wrote %d times in 2 s", c.when, writes)
+		}
+	}
+}
+
+// The network has room throughout. The node's round trips grow since its paths have, or since it runs only now and then.
+func TestClientsDoNotRestForDelaysThatAreNoQueue(t *testing.T) {
+	for name, c := range map[string]struct{ oneWay, runsEvery time.Duration }{
+		"longer paths":  {oneWay: 40 * time.Millisecond},
+		"a lack of CPU": {oneWay: step, runsEvery: 150 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, link, gauge := newPair(step, 50*time.Millisecond), newPair(step, 150*time.Millisecond), new(Gauge)
+			client.ends[1].Tells, client.answers, link.answers = gauge, true, true
+			link.ends[0].Feed(gauge, "")
+			gauge.Clients.Store(fewClients + 1)
+			longestWait := func() (longest time.Duration) {
+				for range 500 {
+					link.run(10 * time.Millisecond)
+					client.run(10 * time.Millisecond)
+					longest = max(longest, client.longestWait)
+				}
+				return longest
+			}
+			if wait := longestWait(); wait > 0 {
+				t.Fatalf("a call waited %v beforehand", wait)
+			}
+			link.oneWay, link.readsEvery = c.oneWay, c.runsEvery
+			if wait := longestWait(); wait > 2*(c.oneWay+c.runsEvery) {
+				t.Errorf("the client held a call back for %v", wait)
+			}
+		})
+	}
+}
+
+func TestALinkThatIsMadeInsideAQueueShowsIt(t *testing.T) {
+	const queue = 40 * time.Millisecond
+	gauge := new(Gauge)
+	gauge.Clients.Store(fewClients + 1)
+	New(time.Hour, 2*step).Feed(gauge, "near")
+	for neighbour, hidden := range map[string]bool{"near": false, "never met": true} {
+		link := newPair(queue, 20*time.Millisecond)
+		link.ends[0].Feed(gauge, neighbour)
+		link.answers = true
+		gauge.began.Store(0)
+		if link.run(time.Second); gauge.queue(link.now) < queue != hidden {
+			t.Errorf("a link to a neighbour that is %s shows a queue of %v", neighbour, gauge.queue(link.now))
+		}
+	}
+}
+
+func TestANodeBehindAQueueAsksItsClientsForNoGrants(t *testing.T) {
+	const queue = 40 * time.Millisecond
+	for clients, asks := range map[int64]bool{fewClients: true, fewClients + 1: false} {
+		node, gauge := newPair(step, 10*time.Millisecond), new(Gauge)
+		gauge.Clients.Store(clients)
+		gauge.take(node.now-gaugePeriod, queue)
+		gauge.take(node.now, queue)
+		node.ends[0].Tells, node.oneWay = gauge, queue
+		if node.run(time.Second); node.grants > 0 != asks {
+			t.Errorf("with %d clients, %d answers cost %d grants", clients, node.writes, node.grants)
 		}
 	}
 }

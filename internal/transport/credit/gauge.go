@@ -1,6 +1,7 @@
 package credit
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -26,6 +27,27 @@ type Gauge struct {
 	Clients atomic.Int64
 
 	began, least, before atomic.Int64
+	// distances has an *atomic.Int64 for each neighbour's address.
+	distances sync.Map
+}
+
+// Feed has a new connection to a neighbour feed a gauge. It takes over the distance of the last one there. After an outage
+// it is made inside a queue, which it would otherwise take for distance, and hide from the clients.
+func (w *Window) Feed(g *Gauge, neighbour string) {
+	kept, known := g.distances.LoadOrStore(neighbour, new(atomic.Int64))
+	if w.Feeds, w.kept = g, kept.(*atomic.Int64); known { //nolint:forcetypeassert // as stored
+		w.distance = min(w.distance, time.Duration(w.kept.Load()))
+	}
+	w.kept.Store(int64(w.distance))
+}
+
+// Lateness returns the queue that a mark would show the gauge if it arrived now, or 0 if that is too short to matter. The mark
+// may only have waited for a process that lacks CPU, so it is then worth asking the kernel when it did arrive.
+func (w *Window) Lateness(now time.Duration, m Mark) time.Duration {
+	if late := roundTripOf(now, m) - w.patience(); w.Feeds != nil && m.Echo != 0 && late > longQueue/2 {
+		return late
+	}
+	return 0
 }
 
 func (g *Gauge) take(now, queue time.Duration) {

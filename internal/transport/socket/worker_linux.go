@@ -17,6 +17,8 @@ const (
 	yieldEvery = 250 * time.Microsecond
 	// longestDeferral is how long newer work is left waiting so that older work is finished first.
 	longestDeferral = time.Millisecond
+	// turnDeferral is how long a turn waits for the rest of the clients to be read. A transaction across ranges waits for over ten turns.
+	turnDeferral = 400 * time.Microsecond
 	// longTurn is longer than the turns of a node that only serves requests.
 	longTurn = 2 * time.Millisecond
 )
@@ -51,9 +53,12 @@ func (w *worker) run() {
 			continue
 		}
 		// A client's workers never yield. They would wait behind all of its callers, whose calls end only through them. See journal/stalls.md.
-		yields := w.loop.turn != nil
+		yields, after := w.loop.turn != nil, yieldEvery
+		if w.loop.ready() || w.urgentReads.len()+w.urgentWrites.len() > 0 { // which many requests wait for
+			after = longestDeferral
+		}
 		w.mu.Unlock()
-		if now := w.now(); yields && now-w.yielded > yieldEvery {
+		if yields && w.now()-w.yielded > after {
 			runtime.Gosched()
 			w.yielded = w.now()
 		}
@@ -71,7 +76,7 @@ func (w *worker) cycle() {
 	w.loop.tick(now)
 	w.catchUp(&w.urgentReads)
 	w.serve(&w.clientReads)
-	if w.loop.ready() && (w.clientReads.len() == 0 || now-w.loop.since > longestDeferral) {
+	if w.loop.ready() && (w.clientReads.len() == 0 || now-w.loop.since > turnDeferral) {
 		w.turn()
 	}
 	w.catchUp(&w.urgentWrites)

@@ -34,8 +34,10 @@ const (
 	Aligned Format = "aligned"
 	// List has a key at the start of each line, as Ebb prints them. It has no values.
 	List Format = "list"
-	// Parquet has typed columns. Package columnar writes it, and turns it into JSONLines to be read.
+	// Parquet has typed columns. Package columnar writes it, and turns it into Decoded to be read.
 	Parquet Format = "parquet"
+	// Decoded has on each line a key as JSON, a tab, and an object that is known to be valid. With Documents the key is left out.
+	Decoded Format = "decoded"
 )
 
 func (f Format) String() string { return string(f) }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -31,11 +30,11 @@ var errMisfit = errors.New("the cell does not have its column's type")
 func (t CellType) appendValue(dst []byte, cell string) ([]byte, error) {
 	switch t {
 	case NumberCells, JSONCells:
-		value := append(dst, cell...)[len(dst):]
-		if !jsontext.Value(value).IsValid() || t == NumberCells && (!document.IsNumber(value) || cell != strings.TrimSpace(cell)) {
-			return nil, errMisfit
+		dst = append(dst, cell...)
+		if value := dst[len(dst)-len(cell):]; t == NumberCells && document.IsNumber(value) && document.Split(value, nil) || t == JSONCells && jsontext.Value(value).IsValid() {
+			return dst, nil
 		}
-		return append(dst, value...), nil
+		return nil, errMisfit
 	case BooleanCells:
 		switch cell {
 		case "t", "true", "TRUE", "True":

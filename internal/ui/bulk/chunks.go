@@ -48,6 +48,12 @@ type chunk struct {
 	line, length int
 }
 
+// expect makes room for a row on each line of some text.
+func (c *chunk) expect(text []byte) {
+	const most = 1 << 13 // since the lines may be blank
+	c.rows = slices.Grow(c.rows, min(bytes.Count(text, []byte("\n"))+1, most))
+}
+
 func (c *chunk) add(row Row) error {
 	err := check(row)
 	if err == nil {
@@ -68,6 +74,7 @@ type lines struct {
 func chunks(in io.Reader, s syntax, line, limit int) iter.Seq2[*chunk, error] {
 	return inorder.Map(divideText(in, s, line, limit), func(l lines) *chunk {
 		c := &chunk{syntax: s, line: l.first, length: len(l.text)}
+		c.expect(l.text)
 		c.err = s.parse(c, l.text, l.first)
 		return c
 	})

@@ -7,11 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
+
+// headBytes is how much of a file is looked at to find its format.
+const headBytes = 64 << 10
 
 var errUndecodable = errors.New("some bytes are not text in the file's encoding: it is cut off or damaged, or in another encoding")
 
@@ -28,8 +32,14 @@ func Decode(r io.Reader, encoding string) (*bufio.Reader, error) {
 			fallback = enc.NewDecoder()
 		}
 	}
+	raw := bufio.NewReaderSize(r, headBytes)
+	if start, err := raw.Peek(1); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if fallback == transform.Nop && len(start) > 0 && start[0] < utf8.RuneSelf { // no mark begins so
+		return raw, nil
+	}
 	decoder := &strict{Transformer: unicode.BOMOverride(fallback)}
-	return bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(r, 1<<20), decoder), 64<<10), nil
+	return bufio.NewReaderSize(transform.NewReader(raw, decoder), headBytes), nil
 }
 
 // strict fails where a decoder would put U+FFFD for bytes that it cannot read, which could make two

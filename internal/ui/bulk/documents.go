@@ -163,17 +163,24 @@ func markNulls(record []string, quoted func(cell int) bool) {
 
 // fromObject makes a row of a JSON object, which keeps its bytes unless it has several lines.
 func (d *Documents) fromObject(object []byte) (row Row, err error) {
-	if len(d.stated) > 0 {
-		return row, errors.New("JSON and Parquet have their own types; leave out --type")
-	}
 	value := jsontext.Value(bytes.Clone(object))
 	if bytes.ContainsRune(value, '\n') || !value.IsValid() {
 		if err := value.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)); err != nil {
 			return row, err
 		}
 	}
+	row.Value = value
+	row.Key, err = d.keyOf(value)
+	return row, err
+}
+
+// keyOf is given a valid object.
+func (d *Documents) keyOf(object []byte) (_ []byte, err error) {
+	if len(d.stated) > 0 {
+		return nil, errors.New("JSON and Parquet have their own types; leave out --type")
+	}
 	cells := make([]string, len(d.Key.fields))
-	document.Split(value, func(quoted, member []byte) {
+	document.Split(object, func(quoted, member []byte) {
 		name, _ := document.Unquote(quoted)
 		if string(name) == sealName || string(name) == sealMember {
 			err = errExportHasKeys
@@ -193,8 +200,8 @@ func (d *Documents) fromObject(object []byte) (row Row, err error) {
 			}
 		}
 	})
-	if row.Value = value; err == nil {
-		row.Key, err = d.Key.key(func(field int) string { return cells[field] })
+	if err != nil {
+		return nil, err
 	}
-	return row, err
+	return d.Key.key(func(field int) string { return cells[field] })
 }

@@ -102,3 +102,16 @@ func TestFilesOfOneImportShareTheirTypes(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestDecodedRows(t *testing.T) {
+	const object = `{"id":7,"note":"a\tb"}`
+	if got, err := read(`"k\t1"`+"\t"+object+"\n", ReadOptions{Format: Decoded}); err != nil || !slices.Equal(got, []string{"k\t1", object}) {
+		t.Errorf("with its key: %q, %v", got, err)
+	}
+	if got, err := read("\t"+object+"\n", ReadOptions{Format: Decoded, Documents: documents(t, "i/{id:03}")}); err != nil || !slices.Equal(got, []string{"i/007", object}) {
+		t.Errorf("with a template: %q, %v", got, err)
+	}
+	if _, err := read("1\t{}\nnull\t{}\n", ReadOptions{Format: Decoded}); !strings.HasPrefix(fmt.Sprint(err), `line 2: "key" is null`) {
+		t.Errorf("with a null key: %v", err)
+	}
+}

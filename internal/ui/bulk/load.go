@@ -70,7 +70,7 @@ func NewLoader(c *client.Client, nodes int) *Loader {
 
 // Load writes rows as they come, or stops at the first failure.
 func (l *Loader) Load(ctx context.Context, rows iter.Seq2[Row, error]) error {
-	w := l.newWindow(ctx)
+	w := l.newPipeline(ctx)
 	var started []*flying
 	err := w.stream(rows, func(next wave) error {
 		if len(started) == 0 {

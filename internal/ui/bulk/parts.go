@@ -90,7 +90,7 @@ func (p *part) read() ([]Row, error) {
 }
 
 // start has the part written, and then calls done.
-func (p *part) start(w *window, done func()) error {
+func (p *part) start(w *pipeline, done func()) error {
 	if p.blocks != nil {
 		return p.stream(w, done)
 	}
@@ -135,7 +135,7 @@ func (p *part) eachWave(waveBytes int, visit func(wave) error) error {
 }
 
 // stream is start for a file that is read from its start. It returns once the file is written.
-func (p *part) stream(w *window, done func()) error {
+func (p *part) stream(w *pipeline, done func()) error {
 	if err := p.eachWave(w.loader.waveBytes, func(next wave) error {
 		_, err := w.start(next.size(), func() wave { return next }, func() {})
 		return err
@@ -163,7 +163,7 @@ func (l *Loader) LoadFiles(ctx context.Context, c *Contents, progress *Progress)
 		}
 	}
 	l.start(c.firstWave, c.sum.sum)
-	w := l.newWindow(ctx)
+	w := l.newPipeline(ctx)
 	for _, p := range spread(left) {
 		if err := p.start(w, func() { progress.add(p.number) }); err != nil {
 			return cmp.Or(w.wait(), err)

@@ -161,6 +161,8 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 	first := bytes.TrimSpace(head)
 	total.empty = string(head) == NoRows
 	switch guess := opts.Format == "" && opts.Columns == nil; {
+	case opts.Format == Decoded:
+		return chunks(in, decodedSyntax{opts.Documents}, 1, limit), nil
 	case opts.Format == JSONLines || len(first) == 0 && !opts.mayBeList() && opts.Format != List ||
 		(guess || opts.Format == Copy && opts.Columns == nil) && bytes.HasPrefix(first, []byte("{")):
 		return chunks(in, newJSONSyntax(opts, head, errDoubledInLines), 1, limit), nil

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
@@ -35,6 +36,9 @@ type repeats struct {
 	buckets [repeatBuckets]bucket
 	spill   *os.File
 	size    int64
+	// last is the latest key, until one has been out of order.
+	last     []byte
+	unsorted bool
 }
 
 // bucket has hashes and places: first in segments of the temporary file, and then in memory.
@@ -72,6 +76,9 @@ func (r *repeats) add(file int, rows []Row) (int, error) {
 	defer r.mu.Unlock()
 	for i, row := range rows {
 		hash, here := keyHash{maphash.Bytes(r.seeds[0], row.Key), maphash.Bytes(r.seeds[1], row.Key)}, place(file)<<lineBits|place(row.Line)
+		if r.unsorted = r.unsorted || bytes.Compare(row.Key, r.last) <= 0; !r.unsorted {
+			r.last = row.Key
+		}
 		if other, again := r.seen[hash]; again {
 			return i, r.refuse(fmt.Sprintf("the key %.80q", row.Key), here, other)
 		}
@@ -124,7 +131,7 @@ func spillFailure(err error) error {
 
 // finish looks for a repeat among all the rows, once they have been added.
 func (r *repeats) finish() error {
-	if r == nil {
+	if r == nil || !r.unsorted {
 		return nil
 	}
 	for _, b := range r.buckets {

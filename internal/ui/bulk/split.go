@@ -38,6 +38,7 @@ func (c *Contents) SplitAhead(ctx context.Context, db *client.Client, nodes int,
 	if err != nil {
 		return err
 	}
+	c.keepTogether(policy.Together, int(policy.RangeBytes))
 	cuts, err := c.cuts(ctx, cluster{db}, max(leastRangeBytes, min(c.bytes/(rangesPerNode*nodes), int(policy.RangeBytes/2))))
 	if err != nil || len(cuts) == 0 {
 		return err
@@ -47,6 +48,19 @@ func (c *Contents) SplitAhead(ctx context.Context, db *client.Client, nodes int,
 		return err
 	}
 	return c.awaitSpread(ctx, db, nodes)
+}
+
+// keepTogether moves the samples of each group that fits in a range to its start, so that no cut falls inside it.
+func (c *Contents) keepTogether(together keys.Together, rangeBytes int) {
+	sizes := map[string]int{}
+	for _, s := range c.samples {
+		sizes[string(together.Start(s.key))] += s.bytes
+	}
+	for i, s := range c.samples {
+		if start := together.Start(s.key); sizes[string(start)] <= rangeBytes {
+			c.samples[i].key = start
+		}
+	}
 }
 
 // cuts returns the keys at which to split, so that no range takes much more than share bytes.
@@ -73,20 +87,20 @@ func (c *Contents) cuts(ctx context.Context, s store, share int) (cuts [][]byte,
 	return cuts, nil
 }
 
-// splitAt splits at the middle key first, since one range splits only once at a time. Each split takes a seat.
-func splitAt(ctx context.Context, db *client.Client, cuts [][]byte, seats chan struct{}) error {
+// splitAt splits at the middle key first, since one range splits only once at a time. Each split takes a slot.
+func splitAt(ctx context.Context, db *client.Client, cuts [][]byte, slots chan struct{}) error {
 	if len(cuts) == 0 {
 		return nil
 	}
 	middle := len(cuts) / 2
-	seats <- struct{}{}
+	slots <- struct{}{}
 	err := db.Split(ctx, cuts[middle])
-	if <-seats; err != nil {
+	if <-slots; err != nil {
 		return err
 	}
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return splitAt(ctx, db, cuts[:middle], seats) })
-	g.Go(func() error { return splitAt(ctx, db, cuts[middle+1:], seats) })
+	g.Go(func() error { return splitAt(ctx, db, cuts[:middle], slots) })
+	g.Go(func() error { return splitAt(ctx, db, cuts[middle+1:], slots) })
 	return g.Wait()
 }
 

@@ -1,10 +1,13 @@
 package columnar
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 	"strconv"
 	"time"
 
@@ -95,11 +98,11 @@ func appendFloat(dst []byte, f float64, bits int) ([]byte, error) {
 }
 
 func appendJSON(dst []byte, v parquet.Value) ([]byte, error) {
-	value := jsontext.Value(v.ByteArray())
-	if err := value.Compact(); err != nil {
-		return nil, errors.New("is not valid JSON")
+	dst, err := jsontext.AppendFormat(dst, v.ByteArray(), jsontext.PreserveRawStrings(true))
+	if err != nil {
+		return nil, errors.New("is not valid JSON, or has a field twice")
 	}
-	return append(dst, value...), nil
+	return dst, nil
 }
 
 func appendUUID(dst []byte, v parquet.Value) ([]byte, error) {
@@ -117,15 +120,36 @@ func decimalFormatter(places int32) (formatter, error) {
 	}
 	return func(dst []byte, v parquet.Value) ([]byte, error) {
 		if v.Kind() == parquet.Int32 || v.Kind() == parquet.Int64 {
-			return apd.New(signed(v), -places).Append(dst, 'f'), nil
+			return appendScaled(dst, signed(v), int(places)), nil
 		}
 		b := v.ByteArray()
+		if len(b) == decimalBytes {
+			if low := int64(binary.BigEndian.Uint64(b[8:])); int64(binary.BigEndian.Uint64(b)) == low>>63 {
+				return appendScaled(dst, low, int(places)), nil
+			}
+		}
 		n := new(big.Int).SetBytes(b)
 		if len(b) > 0 && b[0] >= 0x80 {
 			n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))))
 		}
 		return apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(n), -places).Append(dst, 'f'), nil
 	}, nil
+}
+
+// appendScaled appends a number with its point moved to the left.
+func appendScaled(dst []byte, n int64, places int) []byte {
+	var room [20]byte
+	digits, negative := bytes.CutPrefix(strconv.AppendInt(room[:0], n, 10), []byte("-"))
+	if negative {
+		dst = append(dst, '-')
+	}
+	for range places + 1 - len(digits) {
+		dst = append(dst, '0')
+	}
+	if dst = append(dst, digits...); places > 0 {
+		dst = slices.Insert(dst, len(dst)-places, '.')
+	}
+	return dst
 }
 
 func inUnit(unit format.TimeUnit) func(int64) time.Time {

@@ -7,12 +7,15 @@ import (
 	"iter"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/apd/v3"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
@@ -39,9 +42,13 @@ func export(v values, stated ...Column) (file []byte, types string, err error) {
 	return out.Bytes(), types, err
 }
 
+// decode returns the lines. Without keys, the first has no tab.
 func decode(t *testing.T, file []byte, keyed bool) (string, error) {
 	var out strings.Builder
-	err := ToJSONLines(t.Context(), &out, bytes.NewReader(file), int64(len(file)), keyed, new(atomic.Int64))
+	err := Decode(t.Context(), &out, bytes.NewReader(file), int64(len(file)), keyed, new(atomic.Int64))
+	if !keyed {
+		return strings.TrimPrefix(out.String(), "\t"), err
+	}
 	return out.String(), err
 }
 
@@ -61,7 +68,7 @@ func TestDocumentsSurvive(t *testing.T) {
 	}
 	var want strings.Builder
 	for i, value := range v {
-		fmt.Fprintf(&want, `{"key":"k%d","value":%s}`+"\n", i, value)
+		fmt.Fprintf(&want, "\"k%d\"\t%s\n", i, value)
 	}
 	if got, err := decode(t, file, true); err != nil || got != want.String() {
 		t.Errorf("got %.500s, %v", got, err)
@@ -163,9 +170,90 @@ func TestFileOfDuckDB(t *testing.T) {
 	}
 }
 
+func TestDeltasOfDuckDBAreReadOrRefused(t *testing.T) {
+	read := func(name string) (string, error) {
+		file, err := os.ReadFile(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return decode(t, file, false)
+	}
+	const want = `{"n":-1,"nothing":null}` + "\n\t" + `{"n":2147483646,"nothing":null}` + "\n\t" + `{"n":-1,"nothing":null}` + "\n"
+	if got, err := read("testdata/narrow_deltas.parquet"); err != nil || got != want {
+		t.Errorf("got %s%v", got, err)
+	}
+	if got, err := read("testdata/wide_deltas.parquet"); !errors.As(err, new(*bulk.InputError)) || !strings.Contains(err.Error(), "BIGINT") {
+		t.Errorf("got %s%v", got, err)
+	}
+}
+
 func TestExportOfNoRows(t *testing.T) {
 	file, _, err := export(nil)
 	if got, readErr := decode(t, file, true); err != nil || readErr != nil || got != bulk.NoRows || !IsParquet(bytes.NewReader(file)) {
 		t.Errorf("got %q, %v, %v", got, err, readErr)
+	}
+}
+
+func TestNoFlippedBitChangesARow(t *testing.T) {
+	file, _, _ := export(values{`{"n":1,"total":1.50,"s":"x","paid":true,"lines":[1]}`, `{"n":null,"total":-2.25,"s":"é","paid":false}`})
+	want, err := decode(t, file, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for bit := range 8 * len(file) {
+		flipped := bytes.Clone(file)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		if got, err := decode(t, flipped, true); err == nil && got != want {
+			t.Errorf("bit %d of byte %d in %d gives %s", bit%8, bit/8, len(file), got)
+		}
+	}
+}
+
+func TestNumbersAtTheEdgeOfTheShortForm(t *testing.T) {
+	for places := range 21 {
+		for _, digits := range []string{"0", "1", "50", "999999999999999999", "1000000000000000000", "9223372036854775807", "9223372036854775808", "18446744073709551616"} {
+			for _, sign := range []string{"", "-"} {
+				number, _, _ := apd.NewFromString(fmt.Sprintf("%s%se-%d", sign, digits, places))
+				for more := range 3 {
+					var want apd.Decimal
+					if _, err := exactly.Quantize(&want, number, -int32(places+more)); err != nil {
+						t.Fatal(err)
+					}
+					want.Negative = want.Negative && !want.IsZero()
+					column := Type{decimal, places + more}
+					v, fits := column.value([]byte(number.Text('f')))
+					format, _ := formatterOf(parquet.Group{"n": column.node()}.Fields()[0])
+					if got, err := format(nil, v); !fits || err != nil || string(got) != want.Text('f') {
+						t.Errorf("%f as %s gives %s, %v", number, column, got, err)
+					}
+				}
+			}
+		}
+	}
+}
+
+// roomiest records the largest buffer that is written to it.
+type roomiest struct{ room, written int }
+
+func (r *roomiest) Write(text []byte) (int, error) {
+	r.room, r.written = max(r.room, cap(text)), r.written+len(text)
+	return len(text), nil
+}
+
+func TestLongCellsAreDecodedFewAtATime(t *testing.T) {
+	type row struct{ Terms string }
+	const rows, cellBytes = 320, 100 << 10
+	for _, encoding := range []encoding.Encoding{&parquet.RLEDictionary, &parquet.Plain} {
+		var file bytes.Buffer
+		err := parquet.Write(&file, slices.Repeat([]row{{strings.Repeat("x", cellBytes)}}, rows),
+			parquet.DefaultEncodingFor(parquet.ByteArray, encoding), parquet.PageBufferSize(2*rows*cellBytes))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var out roomiest
+		err = Decode(t.Context(), &out, bytes.NewReader(file.Bytes()), int64(file.Len()), false, new(atomic.Int64))
+		if want := rows * (cellBytes + len("\t{\"Terms\":\"\"}\n")); err != nil || out.written != want || out.room > 2*batchBytes {
+			t.Errorf("%s gives %d bytes of %d, from buffers of up to %d: %v", encoding, out.written, want, out.room, err)
+		}
 	}
 }

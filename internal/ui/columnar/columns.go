@@ -2,6 +2,8 @@
 package columnar
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -71,7 +73,9 @@ func (t Type) widened(value []byte) Type {
 	case value[0] == 't' || value[0] == 'f':
 		own.kind = boolean
 	case document.IsNumber(value):
-		if _, err := strconv.ParseInt(string(value), 10, 64); err == nil {
+		if _, short := shortUnscaled(value, t.places); short && t.isNumber() {
+			return t
+		} else if _, err := strconv.ParseInt(string(value), 10, 64); err == nil {
 			own.kind = integer
 		} else if d, _, err := apd.NewFromString(string(value)); err == nil && d.Exponent >= -decimalDigits {
 			own = Type{decimal, max(0, -int(d.Exponent))}
@@ -117,6 +121,11 @@ func (t Type) value(text []byte) (_ parquet.Value, fits bool) {
 	case t.kind == str:
 		return parquet.Value{}, false
 	}
+	if n, short := shortUnscaled(text, t.places); short && t.kind == integer {
+		return parquet.Int64Value(n), true
+	} else if short {
+		return parquet.FixedLenByteArrayValue(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, decimalBytes), uint64(n>>63)), uint64(n))), true
+	}
 	var d apd.Decimal
 	if !unscaled(&d, text, t.places) {
 		return parquet.Value{}, false
@@ -149,6 +158,27 @@ func unscaled(d *apd.Decimal, number []byte, places int) bool {
 	}
 	_, err := exactly.Quantize(d, d, 0)
 	return err == nil
+}
+
+// shortUnscaled is unscaled for the usual valid JSON: a number with no exponent and no more places, whose result has up to 18 digits.
+func shortUnscaled(number []byte, places int) (n int64, short bool) {
+	digits, negative := bytes.CutPrefix(number, []byte("-"))
+	whole := len(digits)
+	for i, c := range digits {
+		if c == '.' {
+			whole = i
+		} else if n = 10*n + int64(c-'0'); c-'0' > 9 {
+			return 0, false
+		}
+	}
+	missing := places - max(len(digits)-whole-1, 0)
+	for range missing {
+		n *= 10
+	}
+	if negative {
+		n = -n
+	}
+	return n, missing >= 0 && whole+places <= 18
 }
 
 // Column is a top-level field of the documents.

@@ -67,23 +67,23 @@ type exporter struct {
 	file    *parquet.GenericWriter[any]
 }
 
-type group struct {
+type rowGroup struct {
 	rows   []client.Row
 	writer *parquet.ConcurrentRowGroupWriter
 	err    error
 }
 
-func (e *exporter) groups() iter.Seq2[group, error] {
-	return func(yield func(group, error) bool) {
+func (e *exporter) groups() iter.Seq2[rowGroup, error] {
+	return func(yield func(rowGroup, error) bool) {
 		for rows, err := range inorder.Batches(e.snapshot.All(), groupBytes, bulk.RowSize) {
 			if err == nil && e.file == nil {
 				err = e.begin(rows)
 			}
 			if err != nil {
-				yield(group{}, err)
+				yield(rowGroup{}, err)
 				return
 			}
-			if !yield(group{rows: rows, writer: e.file.BeginRowGroup()}, nil) {
+			if !yield(rowGroup{rows: rows, writer: e.file.BeginRowGroup()}, nil) {
 				return
 			}
 		}
@@ -124,7 +124,8 @@ func (e *exporter) begin(first []client.Row) error {
 	if len(chosen) > 0 {
 		e.note("The first rows give these types, which --type changes: " + strings.Join(chosen, " "))
 	}
-	e.file = parquet.NewGenericWriter[any](e.out, schemaOf(e.columns), parquet.Compression(&parquet.Snappy), parquet.KeyValueMetadata("ebb_as_of", e.snapshot.At().String()))
+	options := append(footerOptions(e.columns), schemaOf(e.columns), parquet.Compression(&parquet.Snappy), parquet.KeyValueMetadata("ebb_as_of", e.snapshot.At().String()))
+	e.file = parquet.NewGenericWriter[any](e.out, options...)
 	return nil
 }
 
@@ -141,35 +142,42 @@ func eachField(object []byte, visit func(name, value []byte) error) (err error) 
 	return err
 }
 
-func (e *exporter) fill(g group) group {
-	const batch = 256
-	width := 1 + len(e.columns)
-	values, rows := make([]parquet.Value, batch*width), make([]parquet.Row, batch)
+// fillRows is how many are converted at a time.
+const fillRows = 256
+
+func (e *exporter) fill(g rowGroup) rowGroup {
+	cells := slices.Collect(slices.Chunk(make([]parquet.Value, fillRows*(1+len(e.columns))), fillRows))
 	seen := make([]bool, len(e.columns))
-	for some := range slices.Chunk(g.rows, batch) {
-		for i, row := range some {
-			rows[i] = values[i*width : (i+1)*width]
-			if err := e.convert(rows[i], seen, row); err != nil {
-				return group{err: &MisfitError{row.Key, err}}
+	for some := range slices.Chunk(g.rows, fillRows) {
+		for n, row := range some {
+			if err := e.convert(cells, n, seen, row); err != nil {
+				return rowGroup{err: &MisfitError{row.Key, err}}
 			}
 		}
-		if _, err := g.writer.WriteRows(rows[:len(some)]); err != nil {
-			return group{err: err}
+		for i, column := range g.writer.ColumnWriters() {
+			if _, err := column.WriteRowValues(cells[i][:len(some)]); err != nil {
+				return rowGroup{err: err}
+			}
 		}
 	}
-	return group{writer: g.writer, err: g.writer.Flush()}
+	return rowGroup{writer: g.writer, err: g.writer.Flush()}
 }
 
-func (e *exporter) convert(out parquet.Row, seen []bool, row client.Row) error {
+// convert fills in the nth cell of the keys' column and of each other.
+func (e *exporter) convert(cells [][]parquet.Value, n int, seen []bool, row client.Row) error {
 	if !utf8.Valid(row.Key) {
 		return errors.New("its key is not text; export it as jsonl or csv")
 	}
-	out[0] = parquet.ByteArrayValue(row.Key)
+	cells[0][n] = parquet.ByteArrayValue(row.Key)
 	for i := range e.columns {
-		out[i+1], seen[i] = parquet.NullValue().Level(0, 0, i+1), false
+		cells[i+1][n], seen[i] = parquet.Value{}, false
 	}
+	i := -1
 	return eachField(row.Value, func(name, value []byte) error {
-		i, known := e.place[string(name)]
+		known := true
+		if i++; i >= len(e.columns) || e.columns[i].Name != string(name) { // most documents have their fields in one order
+			i, known = e.place[string(name)]
+		}
 		switch {
 		case known && seen[i]:
 			return fmt.Errorf("it has the field %q twice", name)
@@ -182,7 +190,7 @@ func (e *exporter) convert(out parquet.Row, seen []bool, row client.Row) error {
 				return fmt.Errorf("its %q is %s, which the type %s cannot hold; correct it, or add %s",
 					name, text.Short(value, 60), e.columns[i].Type, typeFlag(name, e.columns[i].Type.instead(value)))
 			}
-			out[i+1] = v.Level(0, 1, i+1)
+			cells[i+1][n] = v.Level(0, 1, i+1)
 		}
 		if known {
 			seen[i] = true

@@ -6,13 +6,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"iter"
-	"math"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
@@ -67,52 +64,22 @@ func (v *visit) started(job client.Rewind, plan link) {
 }
 
 // startOnce starts a form's job, unless one has carried out its plan since its preview, or is doing so, and leads to whichever it is.
-// The form is then stale, as when two people confirm one preview. Forms with one phrase take turns, so each sees the others' jobs.
-func (v *visit) startOnce(plan link, previewed client.Timestamp, same func(client.Rewind) bool, start func() (client.Rewind, error)) error {
-	var earlier uint64
-	var err error
-	// A whole listing waits for the tickets that are out, and then voids them. So it holds no turn, and a form with a ticket has had it.
-	if relay := route.TicketRelayOf(v.ctx); relay == nil || relay.Held == 0 {
-		earlier, err = earlierJob(v.db.Rewinds(v.ctx), previewed, same)
-	}
-	if earlier == 0 && err == nil {
-		leave, err := v.starts.enter(v.ctx, v.Param("confirm"))
+// The form is then stale, as when two people confirm one preview.
+func (v *visit) startOnce(plan link, previewed client.Timestamp, same func(client.Rewind) bool, start func(context.Context) (client.Rewind, error)) error {
+	return client.StartInTurn(v.ctx, v.db, func(ctx context.Context, jobs iter.Seq2[client.Rewind, error]) error {
+		earlier, err := earlierJob(jobs, previewed, same)
 		if err != nil {
 			return err
+		} else if earlier != 0 {
+			v.redirect(v.jobLink(earlier).With("again", "1"))
+			return nil
 		}
-		defer leave()
-		if earlier, err = earlierJob(client.RewindsBefore(v.ctx, v.db, math.MaxInt64), previewed, same); err != nil {
-			return err
+		job, err := start(ctx)
+		if err == nil {
+			v.started(job, plan)
 		}
-	}
-	if err != nil {
 		return err
-	} else if earlier != 0 {
-		v.redirect(v.jobLink(earlier).With("again", "1"))
-		return nil
-	}
-	job, err := start()
-	if err == nil {
-		v.started(job, plan)
-	}
-	return err
-}
-
-// starts has, by its phrase, a channel for each form that is starting a job. That is closed once it has.
-type starts struct{ busy sync.Map }
-
-func (s *starts) enter(ctx context.Context, phrase string) (leave func(), _ error) {
-	for mine := make(chan struct{}); ; {
-		other, taken := s.busy.LoadOrStore(phrase, mine)
-		if !taken {
-			return func() { s.busy.Delete(phrase); close(mine) }, nil
-		}
-		select {
-		case <-other.(chan struct{}):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
+	})
 }
 
 // earlierJob returns the id of a job that has carried out a plan since its preview, or is doing so, or else 0.

@@ -63,7 +63,6 @@ type console struct {
 	connect Connect
 	turns   chan struct{}
 	uploads uploads
-	starts  starts
 }
 
 // page is a kind of page. Its name is that of the template above its results.

@@ -223,7 +223,7 @@ func (v *visit) startFix() error {
 	}
 	plan.Token = v.token(fixLink(plan))
 	return v.startOnce(fixLink(plan), plan.At, func(r client.Rewind) bool { return v.sameFix(r, plan) },
-		func() (client.Rewind, error) { return v.db.Fixes().Start(v.ctx, plan) })
+		func(ctx context.Context) (client.Rewind, error) { return v.db.Fixes().Start(ctx, plan) })
 }
 
 // plannedFix lists the keys of a preview, as of its snapshot.

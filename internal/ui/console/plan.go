@@ -238,5 +238,5 @@ func (v *visit) start() error {
 	}
 	plan.Token = v.token(planLink(plan))
 	return v.startOnce(planLink(plan), previewed, func(r client.Rewind) bool { return v.sameRewind(r, plan) },
-		func() (client.Rewind, error) { return v.db.StartRewind(v.ctx, plan) })
+		func(ctx context.Context) (client.Rewind, error) { return v.db.StartRewind(ctx, plan) })
 }

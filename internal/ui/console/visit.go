@@ -59,8 +59,6 @@ type visit struct {
 	w    http.ResponseWriter
 	r    *http.Request
 	zone *time.Location
-	// starts is shared by the visits of a node.
-	starts *starts
 	// erased lists the erased spans that the page has left out. It is nil once the page has said so.
 	erased func() []client.Span
 	// now is the cluster's time, or this machine's until the cluster has said.
@@ -88,7 +86,7 @@ func (c *console) handler(p page) http.Handler {
 		defer time.AfterFunc(pageTimeout, cancel).Stop()
 		defer cancel()
 		ctx, erased := client.WatchErased(ctx)
-		v := &visit{Page: p, ctx: ctx, erased: erased, turns: c.turns, starts: &c.starts, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
+		v := &visit{Page: p, ctx: ctx, erased: erased, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
 		login := c.connect(r)
 		v.db, v.User, v.Rewindable, v.writable, v.admin = login.DB, login.User, login.Rewindable, login.Writable, login.Admin
 		if !login.NoRepairs {

@@ -154,12 +154,12 @@ func (t *trial) replay() {
 	slices.SortStableFunc(t.commits, func(a, b *commit) int { return cmp.Compare(a.at, b.at) })
 	reports := slices.DeleteFunc(slices.Clone(t.round.Ops), func(op *record.Op) bool { return op.Kind != record.Plan || op.Outcome != record.OK })
 	slices.SortFunc(reports, func(a, b *record.Op) int { return cmp.Compare(a.At, b.At) })
-	doubts := t.doubts()
+	refusals := t.refusals()
 	for _, c := range append(t.commits, &commit{at: math.MaxInt64}) {
 		for ; len(reports) > 0 && reports[0].At < c.at; reports = reports[1:] {
 			t.checkReport(reports[0])
 		}
-		if doubts = t.settleDoubts(doubts, c); c.op != nil {
+		if refusals = t.explainRefusals(refusals, c); c.op != nil {
 			t.apply(c)
 		}
 	}

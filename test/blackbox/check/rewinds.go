@@ -73,8 +73,8 @@ func (t *trial) checkReport(op *record.Op) {
 	}
 }
 
-// doubt is a rewind or a preview that was refused, or found nothing, in some state that it does not name.
-type doubt struct {
+// refusal is a rewind or a preview that was refused, or found nothing, in some state that it does not name.
+type refusal struct {
 	op    *record.Op
 	right func(*eager.Job) bool
 	// from and to bound the timestamp of that state. stale is set if the spans have changed since the last look.
@@ -82,14 +82,14 @@ type doubt struct {
 	stale    bool
 }
 
-// doubts lists the refusals that the replay must find a reason for.
-func (t *trial) doubts() (all []*doubt) {
+// refusals lists the refusals that the replay must find a reason for.
+func (t *trial) refusals() (all []*refusal) {
 	records := map[string]record.Job{}
 	for _, job := range t.round.Jobs {
 		records[job.Reason] = job
 	}
 	for _, op := range t.round.Ops {
-		d := &doubt{op: op, from: op.Since + 1, to: math.MaxInt64 - 1, stale: true}
+		d := &refusal{op: op, from: op.Since + 1, to: math.MaxInt64 - 1, stale: true}
 		switch ended := records[record.Mark(op.ID, true)]; {
 		case op.Outcome == record.NotFound:
 			d.right = (*eager.Job).Idle
@@ -124,9 +124,9 @@ func (c *commit) surelyWrites(rewind *record.Op) bool {
 	})
 }
 
-// settleDoubts drops the doubts that the model explains as it is until the next commit, and those that it never can.
-func (t *trial) settleDoubts(doubts []*doubt, next *commit) []*doubt {
-	return slices.DeleteFunc(doubts, func(d *doubt) bool {
+// explainRefusals drops the refusals that the model explains as it is until the next commit, and those that it never can.
+func (t *trial) explainRefusals(refusals []*refusal, next *commit) []*refusal {
+	return slices.DeleteFunc(refusals, func(d *refusal) bool {
 		if next.at <= d.from {
 			return false
 		}

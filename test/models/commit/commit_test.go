@@ -33,6 +33,18 @@ func TestHomeCouldAwaitTheRoundInstead(t *testing.T) {
 	search.Fails(t, besideOld.with(HomeAwaitsRound))
 }
 
+func TestGetMayPassALockThatCameAfterIt(t *testing.T) {
+	for _, m := range []Model{
+		{Get: true, Failovers: 1, Group: true, Withdrawal: true, Read: true},
+		{Get: true, Failovers: 1, Retry: true, PayerAnchors: true},
+	} {
+		search.Holds(t, m)
+		search.Fails(t, m.with(AnyGet))
+		search.Fails(t, m.with(GetPassesAnyLock))
+		search.Fails(t, m.with(GetNamesTheClock))
+	}
+}
+
 func TestEachMistakeBreaksAPromise(t *testing.T) {
 	for name, m := range map[string]Model{
 		"the commit does not wait for the round":         grouped.with(CommitBeforeRound),

@@ -29,6 +29,10 @@ const (
 	FirstTryOutlivesLeader
 	EveryMemberInPlace
 	VerdictUngated
+	GetPassesAnyLock
+	GetNamesTheClock
+	// AnyGet is no mistake. It objects to a get that has passed the lock of a committed transfer, and so shows that one can.
+	AnyGet
 	// AnyCommit is no mistake. It objects to a transfer that has gone all the way, and so shows that one can.
 	AnyCommit
 )
@@ -42,6 +46,8 @@ type Model struct {
 	PayerAnchors bool
 	// Read is one read of both ranges as of some time, Withdrawal a write to the payer alone, and Rewind one of both ranges.
 	Read, Withdrawal, Rewind bool
+	// Get is one current read of the payer, which may pass a lock that came after its first try.
+	Get bool
 	// OldHome has a node of 0.5.0 lead the home.
 	OldHome bool
 	Mistake Mistake
@@ -120,6 +126,18 @@ type attempt struct {
 	outcome outcome
 }
 
+// get is a current read of the payer.
+type get struct {
+	begun, tried bool
+	// owed has the transfers that had committed when it began, which anyone may have seen at the home.
+	owed [2]uint8
+	// metAt is the stamp of the lock that it found as it was first tried in the term metIn, or 0.
+	metIn, metAt uint8
+	// It has seen saw, and says that this was the state as of at.
+	at  uint8
+	saw outcome
+}
+
 type answer uint8
 
 const (
@@ -138,6 +156,7 @@ type State struct {
 	// saw is what the read found of the transfers in each range that it has been to.
 	readAt uint8
 	saw    [2]outcome
+	get    get
 	// rewoundAt is the rewind's timestamp, once it is decided.
 	rewoundAt, failovers uint8
 	withdrawn            bool
@@ -152,7 +171,7 @@ const (
 	lostUpdate
 	overdraft
 	twice
-	uncovered
+	unacked
 )
 
 // Initial returns a transfer that has just reached its anchor.
@@ -178,6 +197,12 @@ func (m Model) Wrong(s *State) string {
 			return "a transfer has committed, and the payer's half is lost"
 		case at <= s.readAt && (s.saw[payer].misses(i) || s.saw[home].misses(i)):
 			return "a read of the past missed a transfer"
+		case s.get.owed[i] != 0 && s.get.saw.misses(i):
+			return "a get missed a transfer that had committed before it began"
+		case s.get.saw.known && s.get.saw.misses(i) == (at <= s.get.at):
+			return "a get's answer is not the state as of its timestamp"
+		case m.Mistake == AnyGet && s.get.saw.misses(i):
+			return "a get passed a transfer that has committed"
 		case m.Mistake == AnyCommit && s.told[i] == made && s.attempts[0].stage == finished && s.attempts[0].outcome.known:
 			return "a transfer was made, acknowledged and forgotten"
 		}
@@ -188,7 +213,7 @@ func (m Model) Wrong(s *State) string {
 		lostUpdate: "a resolve overwrote a later write",
 		overdraft:  "the payer is overdrawn",
 		twice:      "a transfer committed twice",
-		uncovered:  "a transfer was acknowledged, and a later write could be stamped before it",
+		unacked:    "a transfer was acknowledged, and a later write could be stamped before it",
 	}[s.wrong]
 }
 

@@ -41,6 +41,7 @@ func (m Model) Next(from *State, visit func(Step, *State)) {
 		m.read(from, place, offer)
 		m.rewind(from, place, offer)
 	}
+	m.get(from, offer)
 	m.retry(from, offer)
 	m.withdraw(from, offer)
 }
@@ -105,7 +106,7 @@ func (m Model) tell(s *State, member int, at uint8) {
 	if m.Mistake != OneRoundOnly {
 		s.keepers = max(s.keepers, at)
 	}
-	s.condemn(s.keepers < at, uncovered)
+	s.condemn(s.keepers < at, unacked)
 	if s.told[member] = made; at == 0 {
 		s.told[member] = refused
 	}
@@ -150,6 +151,22 @@ func (m Model) read(from *State, place int, offer stepper) {
 			s.readAt, s.saw[place], s.ranges[place].clock = at, outcome{true, r.durable.written}, max(r.clock, at)
 		})
 	}
+}
+
+// get has only the answer that passes a lock. Its first try may find none and still leave it waiting, as if another's had stood there.
+func (m Model) get(from *State, offer stepper) {
+	g, r := &from.get, &from.ranges[payer]
+	offer("a get begins", unnumbered, m.Get && !g.begun, func(s *State) { s.get = get{begun: true, owed: s.committed} })
+	tried, stamp := g.tried && g.metIn == r.term, r.durable.lock.stamp
+	offer("the payer's leader first tries the get", unnumbered, g.begun && !tried && !g.saw.known, func(s *State) {
+		s.get.tried, s.get.metIn, s.get.metAt = true, r.term, stamp
+	})
+	passes := stamp > g.metAt || stamp != 0 && m.Mistake == GetPassesAnyLock
+	offer("the get passes the lock with the stamp %d", int(stamp), tried && passes, func(s *State) {
+		if s.get = (get{begun: true, owed: g.owed, at: stamp, saw: outcome{true, r.durable.written}}); m.Mistake == GetNamesTheClock {
+			s.get.at = r.clock
+		}
+	})
 }
 
 func (m Model) rewind(from *State, place int, offer stepper) {

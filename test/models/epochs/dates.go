@@ -12,7 +12,7 @@ type Dates struct {
 // The mistakes of Dates.
 const (
 	StampUnchecked     Mistake = "the round before the stamp ignores the wall clocks"
-	CoverUnchecked     Mistake = "the round after the stamp ignores the wall clocks"
+	QuorumAckUnchecked Mistake = "the round after the stamp ignores the wall clocks"
 	DoubtFromNow       Mistake = "a doubt begins when it is recorded"
 	DoubtComesLater    Mistake = "a doubt is recorded after its epoch"
 	StaleConfirmation  Mistake = "readings from an earlier epoch end a doubt"
@@ -105,9 +105,9 @@ func (m Dates) Next(s *DatesState, visit func(Step, *DatesState)) {
 	case w.phase == heard:
 		w.phase, w.stamp = stamped, s.clock
 		emit("it is stamped %d", s.clock)
-	case w.phase == stamped && (roundPasses || m.Mistake == CoverUnchecked):
+	case w.phase == stamped && (roundPasses || m.Mistake == QuorumAckUnchecked):
 		w.phase, w.ended = acknowledged, s.wall
-		emit("it is covered in epoch %d, and acknowledged", s.open)
+		emit("it is quorum-acked in epoch %d, and acknowledged", s.open)
 	}
 
 	t.known = s.meta

@@ -33,9 +33,9 @@ func TestEachMistakeReversesTwoWrites(t *testing.T) {
 		Order
 		mistakes []Mistake
 	}{
-		{Order{Epochs: six, Early: true}, []Mistake{JoinsARoundInFlight, NoCover, NoCeiling, TwoOldDisks}},
+		{Order{Epochs: six, Early: true}, []Mistake{JoinsARoundInFlight, NoQuorumAck, NoClockBound, TwoOldDisks}},
 		{Order{Epochs: five}, []Mistake{NoSpare}},
-		{Order{Epochs: fourReplaced}, []Mistake{NoSeal, SealInMemory, OneSealFewer, MixedEpochs, RoundMeetsNewLife}},
+		{Order{Epochs: fourReplaced}, []Mistake{NoSeal, SealInMemory, OneSealFewer, MixedEpochs, RoundMeetsNewIncarnation}},
 		{Order{Epochs: replacedTwice}, []Mistake{FloorDropped, CaughtUpUnsealed}},
 		{Order{Epochs: fourToTwo, Operator: true}, []Mistake{KeepersClocksOnly, QuorumUnsealed, FalseWord, OffersAhead}},
 	} {
@@ -61,7 +61,7 @@ func TestWritesStayInOrderWhileThreeNodesBecomeFour(t *testing.T) {
 func TestAcceptedDatesNameTheRightWrites(t *testing.T) {
 	search.Holds(t, Dates{Top: 3, Epochs: 2})
 	for _, mistake := range []Mistake{
-		StampUnchecked, CoverUnchecked, DoubtFromNow, DoubtComesLater, StaleConfirmation, NoFreshRound, StaleDoubts, EndsWithTheNaming, ConfirmsWhileNamed,
+		StampUnchecked, QuorumAckUnchecked, DoubtFromNow, DoubtComesLater, StaleConfirmation, NoFreshRound, StaleDoubts, EndsWithTheNaming, ConfirmsWhileNamed,
 	} {
 		t.Run(string(mistake), func(t *testing.T) { search.Fails(t, Dates{Top: 3, Epochs: 2, Mistake: mistake}) })
 	}

@@ -35,8 +35,8 @@ const (
 // GrowthState is a state of Growth.
 type GrowthState struct {
 	knows, clock [founders + 1]uint8
-	// recalling has the node that runs on an old disk and has yet to hear from the others. Only one ever does.
-	recalling uint8
+	// resyncing has the node that runs on an old disk and has yet to hear from the others. Only one ever does.
+	resyncing uint8
 	restored  bool
 
 	// epoch is what the meta range knows. sealed is a set of nodes, and opener has the one that collects the seals.
@@ -75,17 +75,17 @@ func (m Growth) Next(s *GrowthState, visit func(Step, *GrowthState)) {
 	for n := range uint8(founders) {
 		leads := func(w int) bool { return s.writes[w].leader == n && s.writes[w].phase%acknowledged != idle }
 		if !s.restored && !leads(0) && !leads(1) {
-			t.restored, t.recalling, t.knows[n], t.clock[n] = true, 1<<n, unaware, 0
+			t.restored, t.resyncing, t.knows[n], t.clock[n] = true, 1<<n, unaware, 0
 			if has(s.opener, n) {
 				t.opener, t.sealed, t.floor, t.metaRead = 0, 0, 0, false
 			}
 			emit("node %d restarts from an old disk", n, 0)
 		}
-		if has(s.recalling, n) {
+		if has(s.resyncing, n) {
 			for other := range uint8(founders) {
 				t.hear(n, other, true)
 			}
-			t.recalling = 0
+			t.resyncing = 0
 			emit("node %d has heard from both others, and votes again", n, 0)
 		}
 	}
@@ -100,7 +100,7 @@ func (s *GrowthState) hear(to, from uint8, withEpoch bool) {
 
 // serves reports whether a node may count in a range's quorum.
 func (m Growth) serves(s *GrowthState, n uint8) bool {
-	return !has(s.recalling, n) && (n != joiner || s.knows[n] == knowsOpen || m.Mistake == JoinerServesEarly)
+	return !has(s.resyncing, n) && (n != joiner || s.knows[n] == knowsOpen || m.Mistake == JoinerServesEarly)
 }
 
 func (m Growth) epochSteps(s, t *GrowthState, emit func(string, uint8, uint8)) {
@@ -168,6 +168,6 @@ func (m Growth) writeSteps(s, t *GrowthState, which uint8, emit func(string, uin
 		emit("node %d acknowledges it", n, 0)
 	case w.phase == committed && s.knows[n] == knowsOpen:
 		v.phase, t.register = acknowledged, max(s.register, w.stamp)
-		emit("node %d has it covered, and acknowledges it", n, 0)
+		emit("node %d has it quorum-acked, and acknowledges it", n, 0)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // Order has node 0 make a write, and node 1 begin one after that is acknowledged. The two share nothing but the keepers.
-// Node 1's clock never ticks, and a ceiling is the lowest allowed, since anything higher only helps.
+// Node 1's clock never ticks, and a clock bound is the lowest allowed, since anything higher only helps.
 type Order struct {
 	steps
 	// Epochs has each epoch's keepers, as a set of machines.
@@ -27,30 +27,30 @@ type Order struct {
 
 // The mistakes of Order.
 const (
-	JoinsARoundInFlight Mistake = "a write joins a round in flight"
-	NoCover             Mistake = "no second round"
-	NoCeiling           Mistake = "no ceiling"
-	TwoOldDisks         Mistake = "two old disks at once"
-	NoSeal              Mistake = "a sealed keeper goes on answering"
-	SealInMemory        Mistake = "the seal is not on disk"
-	OneSealFewer        Mistake = "one seal fewer"
-	MixedEpochs         Mistake = "a round counts answers of two epochs"
-	RoundMeetsNewLife   Mistake = "a round reaches a keeper's later life"
-	FloorDropped        Mistake = "the floor is not carried on"
-	CaughtUpUnsealed    Mistake = "a restored keeper catches up without the seal"
-	NoSpare             Mistake = "a bare majority of an odd number after a restart"
-	KeepersClocksOnly   Mistake = "an override hears only the keepers"
-	QuorumUnsealed      Mistake = "an override leaves a quorum unsealed"
-	FalseWord           Mistake = "an override beside an old disk"
-	OffersAhead         Mistake = "an override after an offer that was ahead of its node's clock"
+	JoinsARoundInFlight      Mistake = "a write joins a round in flight"
+	NoQuorumAck              Mistake = "no second round"
+	NoClockBound             Mistake = "no clock bound"
+	TwoOldDisks              Mistake = "two old disks at once"
+	NoSeal                   Mistake = "a sealed keeper goes on answering"
+	SealInMemory             Mistake = "the seal is not on disk"
+	OneSealFewer             Mistake = "one seal fewer"
+	MixedEpochs              Mistake = "a round counts answers of two epochs"
+	RoundMeetsNewIncarnation Mistake = "a round reaches a keeper's later incarnation"
+	FloorDropped             Mistake = "the floor is not carried on"
+	CaughtUpUnsealed         Mistake = "a restored keeper catches up without the seal"
+	NoSpare                  Mistake = "a bare majority of an odd number after a restart"
+	KeepersClocksOnly        Mistake = "an override hears only the keepers"
+	QuorumUnsealed           Mistake = "an override leaves a quorum unsealed"
+	FalseWord                Mistake = "an override beside an old disk"
+	OffersAhead              Mistake = "an override after an offer that was ahead of its node's clock"
 )
 
 type keeper struct {
-	// member and unbroken are sets of epochs: those that name the keeper, and those that name its present life.
+	// member and unbroken are sets of epochs: those that name the keeper, and those that name its present incarnation.
 	member, unbroken uint8
 	register         uint8
-	// ceiling and sealed are on disk. The keeper refuses the epochs below sealed.
-	ceiling, sealed uint8
+	// clockBound and sealed are on disk. The keeper refuses the epochs below sealed.
+	clockBound, sealed uint8
 	// answered is the set of tallies that have had its answer.
 	answered uint8
 	// forgot is 0, or the epoch that must be open before the keeper counts as caught up.
@@ -61,7 +61,7 @@ type keeper struct {
 // tally has the answers to a round, or to the requests to seal.
 type tally struct {
 	count, highest uint8
-	// restarted says that one came from a life that the epoch does not name, and outlasted that one came
+	// restarted says that one came from an incarnation that the epoch does not name, and outlasted that one came
 	// from a keeper that had forgotten and has since caught up.
 	restarted, outlasted bool
 }
@@ -70,7 +70,7 @@ type tally struct {
 const sealing = 2
 
 type asker struct {
-	clock, covered, epoch, offer uint8
+	clock, quorumAcked, epoch, offer uint8
 	// timely says that the round left after the write arrived.
 	asking, timely bool
 	phase, stamp   uint8
@@ -94,7 +94,7 @@ func (m Order) Initial() (s OrderState) {
 			s.keepers[i].member |= set >> i & 1 << e
 		}
 	}
-	m.nameLives(&s)
+	m.nameIncarnations(&s)
 	return s
 }
 
@@ -135,8 +135,8 @@ func (m Order) Next(from *OrderState, visit func(Step, *OrderState)) {
 
 func (m Order) size(epoch uint8) uint8 { return uint8(bits.OnesCount8(m.Epochs[epoch])) }
 
-// nameLives leaves out the lives that the quorum rule never looks at.
-func (m Order) nameLives(s *OrderState) {
+// nameIncarnations leaves out the incarnations that the quorum rule never looks at.
+func (m Order) nameIncarnations(s *OrderState) {
 	for i := range s.keepers {
 		if k := &s.keepers[i]; m.size(s.named)%2 == 1 {
 			k.unbroken |= k.member & (1 << s.named)
@@ -178,7 +178,7 @@ func (s *OrderState) end(which uint8) {
 func (m Order) epochSteps(s OrderState, visit func(OrderState, Step)) {
 	if t := s; s.named == s.open && int(s.named)+1 < len(m.Epochs) {
 		t.named++
-		m.nameLives(&t)
+		m.nameIncarnations(&t)
 		visit(t, Step{"the meta range names epoch %d", t.named, 0})
 	}
 	seals := s.tallies[sealing]
@@ -224,7 +224,7 @@ func (m Order) nodeSteps(s OrderState, n uint8, visit func(OrderState, Step)) {
 		emit("node %d offers %d", offer)
 	}
 	if answers := s.tallies[n]; a.asking && m.quorum(answers, a.epoch) {
-		b.clock, b.covered = max(a.clock, answers.highest), max(a.covered, a.offer)
+		b.clock, b.quorumAcked = max(a.clock, answers.highest), max(a.quorumAcked, a.offer)
 		if a.phase == arrived && (a.timely || m.Mistake == JoinsARoundInFlight) {
 			b.phase = heard
 		}
@@ -238,7 +238,7 @@ func (m Order) nodeSteps(s OrderState, n uint8, visit func(OrderState, Step)) {
 	case a.phase == heard && (n == 1 || a.clock < m.Top):
 		b.phase, b.clock, b.stamp = stamped, a.clock+1, a.clock+1
 		emit("node %d stamps it %d", b.stamp)
-	case a.phase == stamped && (a.stamp <= a.covered || m.Mistake == NoCover):
+	case a.phase == stamped && (a.stamp <= a.quorumAcked || m.Mistake == NoQuorumAck):
 		t.end(n)
 		*b = asker{phase: acknowledged, clock: a.stamp, stamp: a.stamp}
 		emit("node %d acknowledges it", 0)
@@ -265,8 +265,8 @@ func (m Order) keeperSteps(s OrderState, i uint8, visit func(OrderState, Step)) 
 			m.count(&t, n, i, s.nodes[n].epoch, k.register)
 			c.register = max(c.register, s.nodes[n].offer)
 		}
-		if m.Mistake != NoCeiling {
-			c.ceiling = max(k.ceiling, c.register)
+		if m.Mistake != NoClockBound {
+			c.clockBound = max(k.clockBound, c.register)
 		}
 		visit(t, Step{batch.format, k.register, i})
 	}

@@ -6,7 +6,7 @@ func (m Order) faults(s OrderState, i uint8, visit func(OrderState, Step)) {
 	k, t := s.keepers[i], s
 	c := &t.keepers[i]
 	emit := func(format string) { visit(t, Step{format, k.register, i}); t = s }
-	if c.register, c.unbroken = k.ceiling, 0; m.Mistake == SealInMemory {
+	if c.register, c.unbroken = k.clockBound, 0; m.Mistake == SealInMemory {
 		c.sealed = 0
 	}
 	emit("a keeper at %d crashes and restarts")
@@ -26,16 +26,16 @@ func (m Order) faults(s OrderState, i uint8, visit func(OrderState, Step)) {
 	if !m.mayForget(&s, k) {
 		return
 	}
-	forget := func() { c.register, c.ceiling, c.sealed, c.forgot = 0, 0, 0, s.named+1 }
+	forget := func() { c.register, c.clockBound, c.sealed, c.forgot = 0, 0, 0, s.named+1 }
 	forget()
 	c.unbroken = 0
 	for n, a := range s.nodes {
-		if a.asking && has(k.member, a.epoch) && m.Mistake != RoundMeetsNewLife {
+		if a.asking && has(k.member, a.epoch) && m.Mistake != RoundMeetsNewIncarnation {
 			c.answered |= 1 << n
 		}
 	}
 	emit("a keeper at %d restarts from an old disk")
-	// A revert keeps the life, so it is assumed that no one round spans both it and another keeper's recovery.
+	// A revert keeps the incarnation, so it is assumed that no one round spans both it and another keeper's recovery.
 	if m.Reverts && !s.tallies[0].outlasted && !s.tallies[1].outlasted {
 		forget()
 		emit("a keeper at %d is reverted with its memory")
@@ -47,7 +47,7 @@ func (m Order) mayForget(s *OrderState, k keeper) bool {
 	if k.forgot != 0 {
 		others--
 	}
-	return (others == 0 || others == 1 && m.Mistake == TwoOldDisks) && k.ceiling+k.sealed > 0 && !s.overridden
+	return (others == 0 || others == 1 && m.Mistake == TwoOldDisks) && k.clockBound+k.sealed > 0 && !s.overridden
 }
 
 func (s *OrderState) forgetful() (count int) {

@@ -39,7 +39,7 @@ const (
 	OutOfReachCounts
 	SealedKeepersAnswer
 	SmallEpochCounts
-	SuccessorLogsUncovered
+	SuccessorLogsUnacked
 	InFlightIgnored
 	BoundOutlivesTransfer
 	LapseLeavesClock
@@ -67,7 +67,7 @@ const (
 
 // round is one that the old leader has sent.
 type round struct {
-	// afterRevert stands for an id that the forgotten life cannot have drawn.
+	// afterRevert stands for an id that the forgotten incarnation cannot have drawn.
 	out, afterRead, afterRevert bool
 	offer, epoch                uint8
 }
@@ -107,10 +107,10 @@ type RoundsState struct {
 	answered round
 	result   uint8
 	// The successor's first stamp is began.
-	elected, covered bool
-	began, value     uint8
-	told             uint8
-	read             roundRead
+	elected, quorumAcked bool
+	began, value         uint8
+	told                 uint8
+	read                 roundRead
 }
 
 // Initial returns a leader with a fresh lease.

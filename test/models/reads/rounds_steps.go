@@ -46,10 +46,10 @@ func (m Rounds) succeed(from *RoundsState, offer roundsStepper) {
 		}
 	})
 	offer("the successor takes over", !from.elected && from.leader.resigned, func(s *RoundsState) { elect(s, s.leader.clock) })
-	offer("a round covers the successor's first stamp", from.elected && !from.covered, func(s *RoundsState) {
-		s.keepers, s.covered, s.began = max(s.keepers, s.began), true, 0
+	offer("a quorum acks the successor's first stamp", from.elected && !from.quorumAcked, func(s *RoundsState) {
+		s.keepers, s.quorumAcked, s.began = max(s.keepers, s.began), true, 0
 	})
-	mayLog := from.covered || from.epoch == smallEpoch || m.Mistake == SuccessorLogsUncovered
+	mayLog := from.quorumAcked || from.epoch == smallEpoch || m.Mistake == SuccessorLogsUnacked
 	offer("the successor commits its part of a transaction", from.elected && mayLog, func(s *RoundsState) { s.value = successors })
 	offer("a client reads at the successor, by echo", from.value > from.told, func(s *RoundsState) { s.told = s.value })
 }

@@ -40,18 +40,18 @@ func TestRoundDoesNotSurviveAFollowersUnnoticedRevert(t *testing.T) {
 
 func TestEachMistakeWithRoundsGivesAStaleRead(t *testing.T) {
 	for name, m := range map[string]Rounds{
-		"the lease without its bound":               pausing.with(BoundUnchecked),
-		"a round that left before the read":         pausing.with(EarlierRound),
-		"keepers out of reach count as heard":       pausing.with(OutOfReachCounts),
-		"a successor logs before it is covered":     pausing.with(SuccessorLogsUncovered),
-		"a write in flight is ignored":              pausing.with(InFlightIgnored),
-		"a leader that handed over keeps its bound": pausing.with(BoundOutlivesTransfer),
-		"a lapse that leaves the clock":             pausing.with(LapseLeavesClock),
-		"sealed keepers answer":                     changing.with(SealedKeepersAnswer),
-		"a round in a cluster of three":             changing.with(SmallEpochCounts),
-		"a gap between rounds is ignored":           reverting.with(GapsIgnored),
-		"a later round ends the doubt":              reverting.with(RoundEndsDoubt),
-		"a reverted node draws the same ids again":  reverting.with(IDsRepeat),
+		"the lease without its bound":                pausing.with(BoundUnchecked),
+		"a round that left before the read":          pausing.with(EarlierRound),
+		"keepers out of reach count as heard":        pausing.with(OutOfReachCounts),
+		"a successor logs before it is quorum-acked": pausing.with(SuccessorLogsUnacked),
+		"a write in flight is ignored":               pausing.with(InFlightIgnored),
+		"a leader that handed over keeps its bound":  pausing.with(BoundOutlivesTransfer),
+		"a lapse that leaves the clock":              pausing.with(LapseLeavesClock),
+		"sealed keepers answer":                      changing.with(SealedKeepersAnswer),
+		"a round in a cluster of three":              changing.with(SmallEpochCounts),
+		"a gap between rounds is ignored":            reverting.with(GapsIgnored),
+		"a later round ends the doubt":               reverting.with(RoundEndsDoubt),
+		"a reverted node draws the same ids again":   reverting.with(IDsRepeat),
 	} {
 		t.Run(name, func(t *testing.T) { search.Fails(t, m) })
 	}

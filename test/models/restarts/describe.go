@@ -105,7 +105,7 @@ func (m *model) Describe(st step) string {
 		}
 		return line[:len(line)-1]
 	case doClone:
-		return f("a clone of %c starts with a %s life: term %d, log length %d", a, [2]string{"higher", "lower"}[st.k], st.disk[0].term, st.disk[0].log.n)
+		return f("a clone of %c starts with a %s incarnation: term %d, log length %d", a, [2]string{"higher", "lower"}[st.k], st.disk[0].term, st.disk[0].log.n)
 	case doTurn:
 		return f("%c's address leads to its other copy", a)
 	case doTrust:

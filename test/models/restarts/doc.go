@@ -14,7 +14,7 @@
 //   - time, so it shows that a range can recover, and not how soon;
 //   - pre-votes, handovers, truncation of the log, tombstones, and relay.go, whose effect liveness assumes;
 //   - more than one delayed request at a time, though votes and acknowledgements may all be late;
-//   - the adoption of lives by heartbeat, which it takes to be in order;
+//   - the adoption of incarnations by heartbeat, which it takes to be in order;
 //   - the emptying of a replica that is removed and added again, and a move among five voters;
 //   - faults of a node once it has been cloned, and a clone together with a split, unsynced writes or a kill;
 //   - unsynced writes together with a split, or among more than three nodes.

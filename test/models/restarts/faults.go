@@ -33,7 +33,7 @@ func (m *model) mayLoseData(s *cluster, n uint8) bool {
 	h, old := &s.history[parent].committed, 0
 	for w := range m.nodes {
 		replaced := s.node[w].down && m.members(parent, h.changes(h.n)).voters()&bit(w) == 0
-		if w != n && (s.node[w].old || w == cloned && s.lives.twinned) && !replaced {
+		if w != n && (s.node[w].old || w == cloned && s.incarnations.twinned) && !replaced {
 			old++
 		}
 	}
@@ -46,11 +46,11 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 		m.trust(e.begin(), n)
 		e.end(step{kind: doTrust, a: n})
 	}
-	if m.faults != 0 && s.faults == m.faults || n == cloned && s.lives.twinned {
+	if m.faults != 0 && s.faults == m.faults || n == cloned && s.incarnations.twinned {
 		return
 	}
 	if m.faulty&bit(n) != 0 {
-		m.endLife(e.begin(), n)
+		m.endIncarnation(e.begin(), n)
 		e.end(step{kind: doCrash, a: n})
 		if m.kills {
 			m.killSteps(s, n, e)
@@ -64,7 +64,7 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 	}
 	if m.excuseLost && m.mayLoseData(s, n) {
 		t := e.begin()
-		m.endLife(t, n)
+		m.endIncarnation(t, n)
 		t.node[n] = node{down: true, old: true}
 		e.end(step{kind: doWipe, a: n})
 	}
@@ -81,8 +81,8 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 	}
 	restore := func(disk [2]stored, fromCopy bool, st step) {
 		t := e.begin()
-		m.endLife(t, n)
-		m.forgetLives(t, n, true)
+		m.endIncarnation(t, n)
+		m.forgetIncarnations(t, n, true)
 		t.node[n].answered = [3]uint8{}
 		t.node[n].replica[parent].stored, t.node[n].replica[child].stored, t.node[n].old = disk[parent], disk[child], true
 		swap := func(records *uint8) {
@@ -94,7 +94,7 @@ func (m *model) faultSteps(s *cluster, n uint8, e *emitter) {
 			swap(&t.node[w].previous[n])
 		}
 		if swap(&t.node[n].namedStopped); fromCopy && t.copy.atHome {
-			m.forgetCopy(t) // this life uses the run record up
+			m.forgetCopy(t) // this incarnation uses the run record up
 		}
 		e.end(st)
 	}

@@ -4,10 +4,10 @@ package restarts
 // replicas that had caught up. That is a stop record with three differences:
 //
 //   - Any voter that the disk knows may vouch for it.
-//   - It counts only with the very disk that the life left, since it has the length of the log.
-//   - It is not copied with the disk, and the next life on the machine uses it up.
+//   - It counts only with the very disk that the incarnation left, since it has the length of the log.
+//   - It is not copied with the disk, and the next incarnation on the machine uses it up.
 //
-// So it can outlast a later life only if that one runs on another machine.
+// So it can outlast a later incarnation only if that one runs on another machine.
 
 func (m *model) killSteps(s *cluster, n uint8, e *emitter) {
 	m.kill(e.begin(), n)
@@ -40,7 +40,7 @@ func (m *model) killSteps(s *cluster, n uint8, e *emitter) {
 	}
 }
 
-// kill ends a life without a last sync, and leaves its run record.
+// kill ends an incarnation without a last sync, and leaves its run record.
 func (m *model) kill(s *cluster, n uint8) {
 	me := &s.node[n]
 	var vouchers, again [2]set
@@ -61,14 +61,14 @@ func (m *model) kill(s *cluster, n uint8) {
 		vouchers[child] = vouchers[parent]
 	}
 	me.synced.holder, me.synced.killed = 0, false
-	m.endRecordedLife(s, n, vouchers[parent]|vouchers[child])
+	m.endRecordedIncarnation(s, n, vouchers[parent]|vouchers[child])
 	for g := range m.groups() {
 		r := &me.replica[g]
 		r.holder, r.holderAgain, r.killed = vouchers[g], again[g], true
 	}
 }
 
-// killInStop ends a life that has written its stop record, and still has its run record. The node then starts
+// killInStop ends an incarnation that has written its stop record, and still has its run record. The node then starts
 // from a copy on another machine, by the stop record, and the original stays beside the run record.
 func (m *model) killInStop(s *cluster, n, holder uint8) {
 	m.stop(s, n, holder)
@@ -87,7 +87,7 @@ func (m *model) killInStop(s *cluster, n, holder uint8) {
 	}
 }
 
-// loseRunRecord is the end of a life that has used one, or a start on another machine.
+// loseRunRecord is the end of an incarnation that has used one, or a start on another machine.
 func (m *model) loseRunRecord(s *cluster, n uint8) {
 	for g := range m.groups() {
 		if r := &s.node[n].replica[g]; r.killed {

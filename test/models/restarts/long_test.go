@@ -52,7 +52,7 @@ func TestLongMoves(t *testing.T) {
 func TestLongAddedMembers(t *testing.T) {
 	needs(t, "any node", bounds(growToThree, 2, 2, 1).adding(C).limit(2).withSnapshots(), nil)
 	needs(t, "swapped in among two", bounds(smallMove, 2, 3, 1).adding(C).only(C).withSnapshots(), nil)
-	needs(t, "swapped in among three", bounds(move, 2, 3, 1).adding(D).only(D).limit(1).standing(B), map[string]rule{"it never recalls": {alwaysBorn: true}})
+	needs(t, "swapped in among three", bounds(move, 2, 3, 1).adding(D).only(D).limit(1).standing(B), map[string]rule{"it never resyncs": {alwaysBorn: true}})
 	needs(t, "one that returns", bounds(leaveAndReturn, 2, 3, 1).only(B).limit(2).standing(A, C), nil)
 }
 
@@ -70,7 +70,7 @@ func TestLongSplits(t *testing.T) {
 func TestLongClones(t *testing.T) {
 	needs(t, "any node", bounds(three, 2, 1, 1).cloning().limit(3), nil)
 	needs(t, "five", bounds(five, 2, 1, 1).cloning().only(B).limit(1).standing(B, E), nil)
-	needs(t, "a move", bounds(move, 2, 2, 0).cloning().only(B).limit(2).standing(B), map[string]rule{"the holder leaves": {acksNameNoLife: true}})
+	needs(t, "a move", bounds(move, 2, 2, 0).cloning().only(B).limit(2).standing(B), map[string]rule{"the holder leaves": {acksNameNoIncarnation: true}})
 }
 
 func TestLongOutages(t *testing.T) {

@@ -122,6 +122,17 @@ class Ebb:
         """Yield every row in some spans, as of one time."""
         return self._list("/v1/scan", query)
 
+    def scan_all(self, **query: Unpack[queries.Scan]) -> tuple[list[schema.Row], str]:
+        """Return a scan's rows, and the time that they were read at. An `unchanged` condition must begin there."""
+        times: list[str] = []
+
+        def fetch(next_page: dict[str, str]) -> object:
+            page = self._read("/v1/scan", {**query, **next_page})
+            times.append(page["as_of"])
+            return page
+
+        return list(_pages(fetch)), times[0]
+
     def lookup(self, index: str, *equal: queries.Scalar, **query: Unpack[queries.Lookup]) -> Iterator[schema.Row]:
         """Yield the rows with some values in an index's first columns, in its order. Bounds are on the next column."""
         bounds = {name: scalar(value) for name, value in query.items() if name in BOUNDS and value is not None}

@@ -24,28 +24,26 @@ class _Attempt:
     def __init__(self, db: "Ebb", idempotency_key: str | None) -> None:
         self._db, self._key = db, idempotency_key
         self._conditions: list[schema.Condition] = []
-        self._held_at = 0
-        """A timestamp at which all the conditions held."""
+        self._held: tuple[int, int] | None = None
+        """The first and last timestamps at which all the conditions are known to have held."""
 
     def get(self, keys: list[bytes]) -> list[bytes | None]:
         with self._reading():
             got = self._db.get_many(keys)
-            self._held_at = self._held_at or int(got["as_of"])
             for key, version in zip(keys, got["versions"], strict=True):
                 self._conditions.append({"written": binary(key), "at": version["at"] if version["exists"] else "0"})
-            if any(int(version["at"]) > self._held_at for version in got["versions"]):
-                self._confirm()
+            # A time of 0 may stand for a deletion that has been collected, so it says nothing of earlier moments.
+            read_at = int(got["as_of"])
+            self._fit(max(int(version["at"]) or read_at for version in got["versions"]), read_at)
         return [value_of(version) for version in got["versions"]]
 
     def scan(self, prefix: bytes) -> dict[bytes, bytes | None]:
         with self._reading():
-            since = self._db.timestamp()
-            rows = {key_of(row): value_of(row) for row in self._db.scan(prefix=prefix)}
+            # A run that writes nothing may never be confirmed, so its first read must be current.
+            rows, since = self._db.scan_all(prefix=prefix, linearizable=self._held is None)
             self._conditions.append({"unchanged": {"prefix": binary(prefix)}, "since": since})
-            if self._held_at:
-                self._confirm()
-        self._held_at = self._held_at or int(since)
-        return rows
+            self._fit(int(since), int(since))
+        return {key_of(row): value_of(row) for row in rows}
 
     def commit(self, writes: dict[bytes, Write], tag: str | None) -> None:
         request: schema.TxnRequest = {"if": self._conditions, "then": wire_writes(writes, binary)}
@@ -56,9 +54,16 @@ class _Attempt:
         if writes or (self._conditions and self._key is not None):
             self._send(request, self._key)
 
-    def _confirm(self) -> None:
-        """Make sure that the reads so far fit together, now that one is newer than the others."""
-        self._held_at = int(self._send({"if": self._conditions}, None)["at"])
+    def _fit(self, first: int, last: int) -> None:
+        """Take in a read that held from one timestamp to another. If the others share none of those, confirm them all.
+
+        A get is made beneath any write that is still under way, so a later one may have an earlier timestamp.
+        """
+        if self._held is not None:
+            first, last = max(first, self._held[0]), min(last, self._held[1])
+        if first > last:
+            first = last = int(self._send({"if": self._conditions}, None)["at"])
+        self._held = first, last
 
     def _send(self, request: schema.TxnRequest, idempotency_key: str | None) -> schema.TxnResult:
         try:

@@ -1,4 +1,4 @@
-"""The keyword arguments of listings and totals. docs/http.md explains them."""
+"""The keyword arguments of listings and totals. /v1/openapi.json explains them."""
 
 from decimal import Decimal
 from typing import TypeAlias, TypedDict

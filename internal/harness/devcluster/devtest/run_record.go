@@ -47,7 +47,7 @@ func countListed(runDir, dataDir string) (int, error) {
 	}
 	defer record.Close()
 	var listed pb.CleanStop
-	if err := listed.UnmarshalVT(record.Load(runrecord.Replicas)); err != nil || listed.Life != record.Counters().Life.Load() {
+	if err := listed.UnmarshalVT(record.Load(runrecord.Replicas)); err != nil || listed.Incarnation != record.Counters().Incarnation.Load() {
 		return 0, err
 	}
 	return len(listed.Replicas), nil

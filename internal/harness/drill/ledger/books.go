@@ -66,7 +66,7 @@ func (s *Service) read(ctx context.Context, spans []client.Span, at client.Times
 		if err != nil {
 			return err
 		}
-		if err := b.enter(row.Key[len(s.Prefix):], row.Value); err != nil {
+		if err := b.enter(s.fromTable(row.Key), row.Value); err != nil {
 			s.Check(false, "%s as of %v: %v", row.Key, at, err)
 		}
 		b.Rows, b.Checksum = b.Rows+1, b.Checksum+rowID(keyID(row.Key), valueID(row.Value))

@@ -58,8 +58,8 @@ func (c claim) String() string {
 	return [...]string{"holds", "is absent:", "is at least", "is below", "sums to"}[c]
 }
 
-// doubt is a transaction of unknown outcome. If it committed, key has a version with value, and no other transaction writes one.
-type doubt struct {
+// ambiguous is a transaction of unknown outcome. If it committed, key has a version with value, and no other transaction writes one.
+type ambiguous struct {
 	txn
 	key, value []byte
 }
@@ -69,7 +69,7 @@ type Journal struct {
 	mu           sync.Mutex
 	txns         []txn
 	observations []observation
-	doubts       []doubt
+	ambiguities  []ambiguous
 }
 
 func (j *Journal) committed(t txn) {
@@ -85,16 +85,16 @@ func (j *Journal) observe(key []byte, at client.Timestamp, c claim, value int64)
 	j.observations = append(j.observations, o)
 }
 
-func (j *Journal) doubt(d doubt) {
+func (j *Journal) ambiguous(d ambiguous) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.doubts = append(j.doubts, d)
+	j.ambiguities = append(j.ambiguities, d)
 }
 
 // Resolve takes the store's word on the transactions of unknown outcome, once traffic has stopped.
 // Either outcome is right if every other answer agrees with it.
 func (j *Journal) Resolve(ctx context.Context, c *client.Client) error {
-	for _, d := range j.doubts {
+	for _, d := range j.ambiguities {
 		for v, err := range c.History(ctx, d.key, client.HistoryOptions{}).All() {
 			if err != nil {
 				return fmt.Errorf("the history of %s: %w", d.key, err)
@@ -107,6 +107,6 @@ func (j *Journal) Resolve(ctx context.Context, c *client.Client) error {
 			j.committed(d.txn)
 		}
 	}
-	j.doubts = nil
+	j.ambiguities = nil
 	return nil
 }

@@ -8,6 +8,8 @@
 //	drill/note/000000042                   a record that nothing else depends on
 //	drill/post/000000042/0000000000012345  a payment or a transfer, as JSON
 //
+// That is the layout ByTable. The others put a tenant's keys under drill/t/00000004/.
+//
 // The service keeps a journal of what was acknowledged and what it read. The audit has two independent
 // halves. Books checks that one reading of the store balances, from the rows alone. Replay works out from
 // the journal what every read and every rewind should have given.
@@ -48,6 +50,8 @@ const (
 	latest   = "last/"
 	notes    = "note/"
 	postings = "post/"
+	// homes holds the other tables, in a layout by tenant.
+	homes = "t/"
 )
 
 // table says whether a table's keys begin with a tenant's number or an account's, and gives its share of the ranges.
@@ -56,26 +60,61 @@ type table struct {
 	perTenant, percent int
 }
 
-var tables = []table{
-	{balances, accountsPerTenant, 10}, {counters, 1, 5}, {index, accountsPerTenant, 25}, {invoices, 1, 50},
-	{latest, 1, 3}, {notes, accountsPerTenant, 2}, {postings, accountsPerTenant, 5},
+// Layout is the order of a ledger's keys. The drill's incidents are only for ByTable.
+type Layout uint8
+
+// The layouts, by the ranges that an invoice needs.
+const (
+	// ByTable has an invoice write in four ranges.
+	ByTable Layout = iota
+	// ByTenant keeps only the counters in a table. An invoice draws its number there, and then writes in one range.
+	ByTenant
+	// AllByTenant has an invoice write in one range, its counter included. Each counter would need a declaration of its own.
+	AllByTenant
+)
+
+var tables = [...][]table{
+	ByTable: {
+		{balances, accountsPerTenant, 10}, {counters, 1, 5}, {index, accountsPerTenant, 25}, {invoices, 1, 50},
+		{latest, 1, 3}, {notes, accountsPerTenant, 2}, {postings, accountsPerTenant, 5},
+	},
+	ByTenant:    {{counters, 1, 5}, {homes, 1, 95}},
+	AllByTenant: {{homes, 1, 100}},
 }
 
 // Schema names a ledger's keys.
 type Schema struct {
 	Prefix   string
 	Invoices int // at the start, rounded up to whole tenants
+	Layout   Layout
 }
 
 // Tenants returns how many tenants the whole ledger has.
 func (s Schema) Tenants() int { return (s.Invoices + invoicesPerTenant - 1) / invoicesPerTenant }
 
 func (s Schema) ofAccount(table string, account int) []byte {
-	return fmt.Appendf(nil, "%s%s%09d", s.Prefix, table, account)
+	return fmt.Appendf(nil, "%s%s%09d", s.home(table, account/accountsPerTenant), table, account)
 }
 
 func (s Schema) ofTenant(table string, tenant int) []byte {
-	return fmt.Appendf(nil, "%s%s%08d", s.Prefix, table, tenant)
+	return fmt.Appendf(nil, "%s%s%08d", s.home(table, tenant), table, tenant)
+}
+
+// home returns what comes before a table's name in a tenant's keys.
+func (s Schema) home(table string, tenant int) string {
+	if s.Layout == ByTable || s.Layout == ByTenant && table == counters || table == homes {
+		return s.Prefix
+	}
+	return fmt.Sprintf("%s%s%08d/", s.Prefix, homes, tenant)
+}
+
+// fromTable returns a key from its table's name on.
+func (s Schema) fromTable(key []byte) []byte {
+	key, atHome := bytes.CutPrefix(key[len(s.Prefix):], []byte(homes))
+	if atHome {
+		_, key, _ = bytes.Cut(key, []byte("/"))
+	}
+	return key
 }
 
 func (s Schema) row(t table, n int) []byte {
@@ -88,6 +127,7 @@ func (s Schema) row(t table, n int) []byte {
 // spansOf returns the keys of the tenants from first up to end. The spans of consecutive blocks of tenants
 // leave no gap in Span, so that a stray row is in one of them.
 func (s Schema) spansOf(first, end int) (spans []client.Span) {
+	tables := tables[s.Layout]
 	for i, t := range tables {
 		span := client.Span{Start: s.row(t, first*t.perTenant), End: s.row(t, end*t.perTenant)}
 		if i == 0 && first == 0 {
@@ -133,7 +173,7 @@ func (s Schema) Span() client.Span {
 
 // Splits returns where ranges should start so that about this many hold the ledger, in proportion to each table's bytes and load.
 func (s Schema) Splits(ranges int) (splits [][]byte) {
-	for _, t := range tables {
+	for _, t := range tables[s.Layout] {
 		parts := max(1, ranges*t.percent/100)
 		for part := range parts {
 			splits = append(splits, s.row(t, s.Tenants()*t.perTenant*part/parts))

@@ -27,6 +27,8 @@ type Options struct {
 	Untagged bool
 	// ByUpdate makes transfers read both balances and put them, instead of adding.
 	ByUpdate bool
+	// Block is how many numbers a tenant draws at a time, in the layout ByTenant.
+	Block int
 	// Client returns the client for the next request.
 	Client func() *client.Client
 	// Check counts an answer that can be judged at once.
@@ -50,6 +52,8 @@ type Service struct {
 type tenant struct {
 	issuing sync.Mutex
 	count   atomic.Int64
+	// inHand is how many numbers after count have been drawn.
+	inHand int64
 }
 
 // New returns a service whose ledger has yet to be loaded.
@@ -125,7 +129,7 @@ func (s *Service) ended(d *draft, at client.Timestamp, err error) {
 			raise(s.floor(account), d.at)
 		}
 	case errors.Is(err, client.ErrUnknownOutcome):
-		s.doubt(doubt{d.txn, d.key, d.value})
+		s.ambiguous(ambiguous{d.txn, d.key, d.value})
 	}
 }
 
@@ -159,6 +163,9 @@ func (s *Service) Issue(ctx context.Context, tenant int, bad bool) (number int, 
 	t, counter := s.tenant(tenant), s.ofTenant(counters, tenant)
 	t.issuing.Lock()
 	defer t.issuing.Unlock()
+	if s.Layout == ByTenant {
+		return s.drawAndIssue(ctx, tenant)
+	}
 	for {
 		last, account := t.count.Load(), tenant*accountsPerTenant+rand.IntN(accountsPerTenant)
 		d := &draft{txn: txn{bad: bad}, sent: client.Txn{Tag: "billing/invoice", If: []client.Condition{client.ValueIs(counter, decimal(last))}}}
@@ -183,6 +190,29 @@ func (s *Service) Issue(ctx context.Context, tenant int, bad bool) (number int, 
 		}
 		t.count.Store(valueID(v.Value))
 	}
+}
+
+// drawAndIssue issues a good invoice within one range. If the tenant has no number in hand, it first draws a block of them.
+func (s *Service) drawAndIssue(ctx context.Context, tenant int) (number int, err error) {
+	const tag = "billing/invoice"
+	t, account := s.tenant(tenant), tenant*accountsPerTenant+rand.IntN(accountsPerTenant)
+	if t.inHand == 0 {
+		counter, block := s.ofTenant(counters, tenant), int64(max(1, s.Block))
+		d := &draft{txn: txn{writes: []write{{keyID(counter), block, add}}}, key: counter, value: decimal(t.count.Load() + block)}
+		d.sent = client.Txn{Tag: tag, Then: []client.Write{client.Add(counter, block)}}
+		drawn, err := s.send(ctx, d)
+		if err != nil {
+			return 0, err
+		}
+		t.inHand = block
+		t.count.Store(drawn.Sums[0] - block)
+	}
+	number, t.inHand = int(t.count.Add(1)), t.inHand-1
+	d := &draft{sent: client.Txn{Tag: tag}}
+	s.addToBalance(d, account, s.putInvoice(d, account, number))
+	d.invoice = keyID(d.key)
+	_, err = s.send(ctx, d)
+	return number, err
 }
 
 // Pay pays an invoice in full, if it is there and unpaid.

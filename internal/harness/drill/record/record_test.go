@@ -161,7 +161,7 @@ func TestJudgesSingleAnswers(t *testing.T) {
 		}},
 		{"an unknown outcome that history denied", "in the past", func(f fixture) {
 			w := f.unknown(f.a)
-			f.Settle(f.Doubts(dataset.Any, 30)[0], 30, nil)
+			f.Settle(f.AmbiguousKeys(dataset.Any, 30)[0], 30, nil)
 			f.Read(f.a, 0, 35, of(w, 20))
 		}},
 		{"a rewind seen before its timestamp is known", "", func(f fixture) {
@@ -174,7 +174,7 @@ func TestJudgesSingleAnswers(t *testing.T) {
 		}},
 		{"a rewind of an unknown outcome", "", func(f fixture) {
 			w := f.unknown(f.a)
-			f.Settle(f.Doubts(dataset.Any, 30)[0], 40, []Version{{30, f.loaded.Write, rewound}, of(w, 20)})
+			f.Settle(f.AmbiguousKeys(dataset.Any, 30)[0], 40, []Version{{30, f.loaded.Write, rewound}, of(w, 20)})
 			f.Apply(Rewind{To: 15, At: 30, Tag: rewound})
 			f.Read(f.a, 0, 45, Version{30, f.loaded.Write, rewound})
 		}},

@@ -63,6 +63,11 @@ func (r *Record) Apply(w Rewind) {
 			r.insert(h, Version{w.At, p.restored.Write, w.Tag})
 		}
 	})
+	r.Release()
+}
+
+// Release judges the reads put off since Hold. It is for a rewind that has ended without committing.
+func (r *Record) Release() {
 	r.held.Store(false)
 	for i := range r.shards {
 		s := &r.shards[i]

@@ -138,8 +138,8 @@ func (r *Record) enterDeletions(h history, upTo int64) {
 	}
 }
 
-// Doubt is a key with writes of unknown outcome. None of them is at or below Since.
-type Doubt struct {
+// AmbiguousKey is a key with writes of unknown outcome. None of them is at or below Since.
+type AmbiguousKey struct {
 	Key   dataset.Key
 	Since int64
 
@@ -160,27 +160,27 @@ func (r *Record) Pending(in func(dataset.Key) bool) (ended func() bool) {
 	}
 }
 
-// Doubts returns those of some keys whose history up to a timestamp depends on an unknown outcome.
-func (r *Record) Doubts(in func(dataset.Key) bool, upTo int64) []*Doubt {
-	var doubts []*Doubt
-	byKey := map[dataset.Key]*Doubt{}
+// AmbiguousKeys returns those of some keys whose history up to a timestamp depends on an unknown outcome.
+func (r *Record) AmbiguousKeys(in func(dataset.Key) bool, upTo int64) []*AmbiguousKey {
+	var ambiguities []*AmbiguousKey
+	byKey := map[dataset.Key]*AmbiguousKey{}
 	r.eachOpen(func(k dataset.Key, o openWrite) {
 		if !in(k) || !o.ended.Load() || o.floor >= upTo {
 			return
 		}
 		d := byKey[k]
 		if d == nil {
-			d = &Doubt{Key: k, Since: o.floor}
-			byKey[k], doubts = d, append(doubts, d)
+			d = &AmbiguousKey{Key: k, Since: o.floor}
+			byKey[k], ambiguities = d, append(ambiguities, d)
 		}
 		d.Since, d.writes = min(d.Since, o.floor), append(d.writes, o.ID)
 	})
-	return doubts
+	return ambiguities
 }
 
 // Settle takes the store's word on which of a doubt's writes happened: shown is the key's history
 // above Since, up to at. Either outcome is right, if no other answer, earlier or later, contradicts it.
-func (r *Record) Settle(d *Doubt, at int64, shown []Version) {
+func (r *Record) Settle(d *AmbiguousKey, at int64, shown []Version) {
 	for _, v := range shown {
 		h := r.lock(d.Key)
 		w := r.close(h, v)

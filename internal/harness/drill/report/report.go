@@ -49,17 +49,17 @@ type Report struct {
 	Began      time.Time `json:"began"` // the start of the timeline
 	Offered    float64   `json:"offered_per_s"`
 	DurationS  float64   `json:"duration_s"`
-	Ops        int64     `json:"ops"` // served
+	Ops        int64     `json:"ops"` // served, of the mix; the deploy and the scans do not count
 	Failed     int64     `json:"failed"`
 	FirstError string    `json:"first_error,omitempty"`
 	OpsPerS    float64   `json:"ops_per_s"`
 
 	CalmP50       float64 `json:"calm_p50_ms"`
 	CalmP99       float64 `json:"calm_p99_ms"`
-	IncidentP99   float64 `json:"incident_p99_ms"`
+	IncidentP99   float64 `json:"incident_p99_ms"`  // from the deploy to the second rewind, without the verify phases
 	RepairP99     float64 `json:"repair_p99_ms"`    // the incident without the bad deploy
-	OutsideP99    float64 `json:"outside_p99_ms"`   // during the incident
-	LongestStall  float64 `json:"longest_stall_ms"` // inside the spans, during any of the rewinds
+	OutsideP99    float64 `json:"outside_p99_ms"`   // during the incident, outside the damaged spans
+	LongestStall  float64 `json:"longest_stall_ms"` // inside the spans, during any of the rewinds or the 250 ms after one
 	CalmOpsPerCPU float64 `json:"calm_ops_per_server_cpu_s"`
 	Usage                 // while traffic ran
 	Nodes         []Node  `json:"nodes"`
@@ -82,7 +82,7 @@ type Report struct {
 type Usage struct {
 	CPUSeconds float64 `json:"server_cpu_s"`
 	Elections  float64 `json:"elections"`
-	Handovers  float64 `json:"handovers"`
+	Handovers  float64 `json:"handovers"` // the elections that a leader asked for
 	Packets    float64 `json:"packets_sent"`
 	LogSyncs   float64 `json:"log_syncs"`
 }
@@ -104,12 +104,13 @@ type Repair struct {
 	DiffS         float64 `json:"diff_summary_s,omitempty"`
 	LateRepairS   float64 `json:"late_repair_s,omitempty"` // of the hard case's scattered damage, after its preview
 	ScanRows      int64   `json:"asof_scan_rows"`
-	ScanS         float64 `json:"asof_scan_s"`
-	RewindS       float64 `json:"rewind_s"`
-	RepairS       float64 `json:"repair_s"`
+	ScanS         float64 `json:"asof_scan_s"` // to the last row, with a check of each value's bytes
+	RewindS       float64 `json:"rewind_s"`    // until the client learns that it has committed
+	RepairS       float64 `json:"repair_s"`    // ScanS + RewindS; for a ledger, the preview and the rewind
 	Splits        int64   `json:"splits_during_rewind,omitempty"`
-	SettleS       float64 `json:"settle_s,omitempty"` // zero if the drill stopped waiting
+	SettleS       float64 `json:"settle_s,omitempty"` // until no replica has a marker; zero if the drill stopped waiting
 	UndoS         float64 `json:"undo_s"`
+	UndoFailure   string  `json:"undo_failure,omitempty"` // the hard case goes on after one, and fails at its end
 	RewindAgainS  float64 `json:"rewind_again_s"`
 	// The nodes' part in the activity, as their logs give it for the other steps.
 	ActivityEnded  time.Time `json:"activity_ended,omitzero"`

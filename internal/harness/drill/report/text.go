@@ -117,7 +117,7 @@ func (r *Report) ledgerLines(line func(label, format string, args ...any)) {
 
 func (r *Report) rewindLines(line func(label, format string, args ...any)) {
 	if r.LateRepairS > 0 {
-		line("  rewind", "%s (undo %s)", Duration(r.RewindS), Duration(r.UndoS))
+		line("  rewind", "%s (undo %s)", Duration(r.RewindS), map[bool]string{true: "failed after "}[r.UndoFailure != ""]+Duration(r.UndoS))
 		line("  late, by tag", "activity %s, preview %s, rewind %s", Duration(r.ActivityS), Duration(r.PreviewS), Duration(r.LateRepairS))
 	} else if r.UndoS > 0 {
 		line("  rewind", "%s (undo %s, again %s)", Duration(r.RewindS), Duration(r.UndoS), Duration(r.RewindAgainS))

@@ -39,10 +39,10 @@ func (j *judge) replay() error {
 		}
 	}
 	slices.SortStableFunc(commits, func(a, b commit) int { return cmp.Compare(a.at, b.at) })
-	doubts := j.doubts()
+	refusals := j.refusals()
 	for _, c := range append(commits, commit{math.MaxInt64, func() error { return nil }}) {
 		var err error
-		if doubts, err = j.settleDoubts(doubts, c.at); err == nil {
+		if refusals, err = j.explainRefusals(refusals, c.at); err == nil {
 			err = c.apply()
 		}
 		if err != nil {

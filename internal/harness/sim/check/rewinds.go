@@ -167,8 +167,8 @@ func (j *judge) checkFoundTo(r *Rewind) error {
 	return nil
 }
 
-// doubt is a call that was refused, or found nothing, at some state that it does not name.
-type doubt struct {
+// refusal is a call that was refused, or found nothing, at some state that it does not name.
+type refusal struct {
 	*Call
 	of *Rewind
 	// from and to bound the timestamp of that state.
@@ -176,10 +176,10 @@ type doubt struct {
 	right    func(*eager.Job) bool
 }
 
-// doubts lists the refusals of rewinds and previews that the replay must find a reason for.
-func (j *judge) doubts() (all []*doubt) {
+// refusals lists the refusals of rewinds and previews that the replay must find a reason for.
+func (j *judge) refusals() (all []*refusal) {
 	add := func(c *Call, r *Rewind, right func(*eager.Job) bool) {
-		d := &doubt{Call: c, of: r, to: c.Clock, right: right}
+		d := &refusal{Call: c, of: r, to: c.Clock, right: right}
 		spans, to := r.Target()
 		for _, t := range j.Txns {
 			wrote := slices.ContainsFunc(t.branch(t.Succeeded).Writes, func(w Write) bool { return eager.Covers(spans, w.Key) && !r.Leaves(w.Key) })
@@ -218,10 +218,10 @@ func (j *judge) metPurge(r *Rewind) bool {
 	return r.BlamesPurge && r.Audit != nil && j.Purged != "" && eager.Covers(spans, j.Purged)
 }
 
-// settleDoubts drops the doubts that the model explains as it is until a timestamp.
-func (j *judge) settleDoubts(doubts []*doubt, until int64) ([]*doubt, error) {
+// explainRefusals drops the refusals that the model explains as it is until a timestamp.
+func (j *judge) explainRefusals(refusals []*refusal, until int64) ([]*refusal, error) {
 	var err error
-	return slices.DeleteFunc(doubts, func(d *doubt) bool {
+	return slices.DeleteFunc(refusals, func(d *refusal) bool {
 		if until <= d.from {
 			return false
 		}

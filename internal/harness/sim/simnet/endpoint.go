@@ -93,7 +93,7 @@ func (e *Endpoint) Send(address string, req *pb.Request, done func(*pb.Response)
 	if lost {
 		return
 	}
-	// The handshake binds a connection to one process. A later life is still sent the old bytes, to test its own guards.
+	// The handshake binds a connection to one process. A later incarnation is still sent the old bytes, to test its own guards.
 	sharers := [...]*Endpoint{n.endpoints[address], n.twins[address].Endpoint}
 	arrive := func(receiver *Endpoint) {
 		if receiver == peer || !receiver.OwnCallsOnly && !slices.Contains(sharers[:], receiver) {

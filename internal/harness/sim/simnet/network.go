@@ -36,6 +36,8 @@ type Network struct {
 	Weather Weather
 	// Watch, if set, sees each *pb.Packet, *pb.Request and *pb.Response as it is sent. It must not change it.
 	Watch func(from, to string, message any)
+	// WatchDelay sees each that is not lost again, with how long it will be on its way.
+	WatchDelay func(from, to string, message any, delay time.Duration)
 	// Answered, if set, sees each response that reaches a caller which still waits for it.
 	Answered func(caller string, resp *pb.Response)
 	// Divert, if set, is asked about each message, and may delay it further or lose it.
@@ -121,7 +123,12 @@ func (n *Network) launch(from, to string, m message) (data []byte, delay time.Du
 	if limit, narrow := n.narrow[link{from, to}]; narrow && len(data) > limit {
 		lost = true
 	}
-	return data, delay + n.delay(from), lost || n.cut[link{from, to}] > 0 || n.world.OneIn(n.Weather.LossOdds) || n.world.OneIn(n.lossy[from])
+	delay += n.delay(from)
+	lost = lost || n.cut[link{from, to}] > 0 || n.world.OneIn(n.Weather.LossOdds) || n.world.OneIn(n.lossy[from])
+	if !lost && n.WatchDelay != nil {
+		n.WatchDelay(from, to, m, delay)
+	}
+	return data, delay, lost
 }
 
 func (n *Network) delay(from string) time.Duration {
@@ -132,7 +139,7 @@ func (n *Network) delay(from string) time.Duration {
 	return d
 }
 
-// carry hands a message to whoever listens at an address after delay, even a later life of the
+// carry hands a message to whoever listens at an address after delay, even a later incarnation of the
 // process that it was sent to. A paused process gets it when it resumes.
 func (n *Network) carry(from, to string, delay time.Duration, arrive func(*Endpoint)) {
 	n.wire.After(delay, func() {

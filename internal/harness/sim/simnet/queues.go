@@ -131,7 +131,8 @@ func (s *stream) shakeHands(u use, trips int, quickest time.Duration) {
 	if trips == 0 {
 		s.window, s.back.window = credit.New(began, quickest), credit.New(began, quickest)
 		if u == packets {
-			s.window.Feeds, s.back.window.Feeds = s.n.gauge(s.from), s.n.gauge(s.to)
+			s.window.Feed(s.n.gauge(s.from), s.to)
+			s.back.window.Feed(s.n.gauge(s.to), s.from)
 		} else if s.n.endpoints[s.from] != nil && s.n.endpoints[s.from].server == nil {
 			s.back.window.Tells = s.n.gauge(s.to)
 			s.back.window.Tells.Clients.Add(1)

@@ -21,11 +21,11 @@ type Clock struct {
 	Missed time.Duration
 }
 
-// Process is one life of a program, and its sched.Runtime.
+// Process is one incarnation of a program, and its sched.Runtime.
 type Process struct {
 	world  *World
 	clock  *Clock
-	origin time.Duration // as after a reboot, the monotonic clock says nothing across lives
+	origin time.Duration // as after a reboot, the monotonic clock says nothing across incarnations
 	tasks  int
 	busy   time.Duration
 	paused bool

@@ -1,0 +1,27 @@
+package bulk
+
+import (
+	"bytes"
+	"slices"
+)
+
+// decodedSyntax reads the Decoded format. Its values stay where they are in the text.
+type decodedSyntax struct{ documents *Documents }
+
+func (decodedSyntax) cut(text []byte) int { return wholeLines(text) }
+
+func (s decodedSyntax) parse(c *chunk, text []byte, first int) error {
+	return eachLine(text, first, func(line []byte, number int) (err error) {
+		key, value, _ := bytes.Cut(line, []byte("\t"))
+		row := Row{Value: slices.Clip(value), Line: number}
+		if s.documents != nil {
+			row.Key, err = s.documents.keyOf(value)
+		} else {
+			err = setField(&row.Key, "key", key, false)
+		}
+		if err != nil {
+			return err
+		}
+		return c.add(row)
+	})
+}
