@@ -15,7 +15,7 @@ import (
 func init() { register(groupCluster, versionCommand) }
 
 // nextRelease is the number that this source will be released under.
-const nextRelease = "0.6.0"
+const nextRelease = "0.7.0"
 
 // release is set by the release build.
 var release string

@@ -15,16 +15,10 @@ const (
 	GateAbridged Gate = Version6
 	// GateCounters is declared counters. It would drop the setting, accept a write that lowers one, and set them back in a repair.
 	GateCounters Gate = Version6
-	// GateOtherRanges is for FindLeader.others, which it would refuse.
-	GateOtherRanges Gate = Version6
 	// GateChecks: it would answer a check's query with plain versions, in which the check would find no break.
 	GateChecks Gate = Version6
 	// GateIndexes: it would drop their declarations from the settings, and keep no postings up to date.
 	GateIndexes Gate = Version6
-	// GateTogether: it would drop Settings.together, and split ranges anywhere.
-	GateTogether Gate = Version6
-	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
-	GateNewest Gate = Version6
 	// GateFix is for fixes. It would take one's record for a rewind's, and refuse its requests.
 	GateFix Gate = Version6
 	// GateRecovery is tested on the builds of the nodes that remain, since the lost ones hold the cluster version back.
@@ -41,14 +35,24 @@ const (
 	GateFormTickets Gate = Version6
 	// GateBackupHistory is for ListBackupFiles and SearchBackup. It would refuse them.
 	GateBackupHistory Gate = Version6
-	// GateBackupPurge is for PurgeBackup and BackupIndex.Entry.reach. It would take a file that either has touched for damaged.
-	GateBackupPurge Gate = Version6
-	// GateIfNewest is for StartRewind.if_newest. An older node would refuse it, or start the job regardless.
-	GateIfNewest Gate = Version6
-	// GatePinGrants is for PinRecord.granted. An older node could not read such a record.
-	GatePinGrants Gate = Version6
 	// GateGateway is for Request.token and Hello.who. It would refuse them.
 	GateGateway Gate = Version6
+)
+
+// The gates of cluster version 7. Each says what a node of release 0.6.0 would get wrong.
+const (
+	// GateOtherRanges is for FindLeader.others, which it would refuse.
+	GateOtherRanges Gate = Version7
+	// GateBackupPurge is for PurgeBackup and BackupIndex.Entry.reach. It would take a file that either has touched for damaged.
+	GateBackupPurge Gate = Version7
+	// GateIfNewest is for StartRewind.if_newest. An older node would refuse it, or start the job regardless.
+	GateIfNewest Gate = Version7
+	// GatePinGrants is for PinRecord.granted. An older node could not read such a record.
+	GatePinGrants Gate = Version7
+	// GateTogether: it would drop Settings.together, and split ranges anywhere.
+	GateTogether Gate = Version7
+	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
+	GateNewest Gate = Version7
 )
 
 // OpenAt reports whether the feature may be used at a cluster version.

@@ -11,12 +11,14 @@ import "fmt"
 const (
 	// Version5 is that of release 0.5.0.
 	Version5 = 5
-	// Version6 is that of release 0.6.0. Its features are listed in gates.go.
+	// Version6 is that of release 0.6.0.
 	Version6 = 6
+	// Version7 is that of release 0.7.0. What it and version 6 change is listed in gates.go.
+	Version7 = 7
 )
 
 // BuildVersions returns the cluster versions of the builds that this one works beside.
-func BuildVersions() *Versions { return &Versions{Oldest: Version5, Newest: Version6} }
+func BuildVersions() *Versions { return &Versions{Oldest: Version5, Newest: Version7} }
 
 // Has reports whether a version is in the range.
 func (v *Versions) Has(version uint32) bool {
