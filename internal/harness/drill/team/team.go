@@ -130,15 +130,16 @@ func (t *Team) Meet(ctx context.Context) error {
 	}
 	var failure traffic.Row
 	arrived := 0
-	err := t.retry(ctx, func() (bool, error) {
-		arrived = 0
-		err := t.scan(ctx, roll, func(traffic.Row) { arrived++ })
-		if err == nil && arrived < t.size {
-			failure, _, err = t.store.Get(ctx, []byte(t.run+"failed"))
+	err := t.retry(ctx, func() (_ bool, err error) {
+		// The failure is read first. One that came after the meeting was complete is then seen only with the whole roll.
+		if failure, _, err = t.store.Get(ctx, []byte(t.run+"failed")); err != nil {
+			return false, err
 		}
+		arrived = 0
+		err = t.scan(ctx, roll, func(traffic.Row) { arrived++ })
 		return arrived == t.size || failure.Exists, err
 	})
-	if failure.Exists {
+	if failure.Exists && arrived < t.size {
 		err = errors.New(string(failure.Value))
 	}
 	if err != nil {

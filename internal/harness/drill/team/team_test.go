@@ -115,3 +115,31 @@ func TestValuesLargerThanOneKeyHolds(t *testing.T) {
 		}
 	}
 }
+
+// overtaken is a store in which something happens just before the first get.
+type overtaken struct {
+	*flaky
+	once   sync.Once
+	before func()
+}
+
+func (o *overtaken) Get(ctx context.Context, key []byte) (traffic.Row, int64, error) {
+	o.once.Do(o.before)
+	return o.flaky.Get(ctx, key)
+}
+
+func TestAFailureAfterAMeetingDoesNotFailIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &flaky{rows: map[string][]byte{}}
+		quick := &Team{store: store, worker: 1, size: 2, run: "run/"}
+		slow := &Team{size: 2, run: "run/", store: &overtaken{flaky: store, before: func() {
+			if err := quick.Meet(t.Context()); err != nil {
+				t.Error(err)
+			}
+			store.rows["run/failed"] = []byte("out of memory")
+		}}}
+		if err := slow.Meet(t.Context()); err != nil {
+			t.Errorf("both workers came, and yet: %v", err)
+		}
+	})
+}
