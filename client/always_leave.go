@@ -11,15 +11,6 @@ import (
 
 // AlwaysLeave adds some prefixes to Policy.AlwaysLeave, and removes others. It needs the admin right. For counters, use DeclareCounters.
 func (c *Client) AlwaysLeave(ctx context.Context, add, remove [][]byte) (Policy, error) {
-	if slices.ContainsFunc(add, hasStar) {
-		policy, err := c.Policy(ctx)
-		if err == nil && len(policy.Together) > 0 { // elsewhere, release 0.5.0 accepted it
-			err = refusePatterns(ctx, c, add)
-		}
-		if err != nil {
-			return Policy{}, err
-		}
-	}
 	change := &pb.Configure{AlwaysLeave: add, StopLeaving: remove}
 	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: change}})
 	return policyOf(resp.GetPolicy()), err

@@ -90,8 +90,6 @@ type Policy struct {
 	NoCounters bool
 	// CountersNamed says that release 0.5.0 took AlwaysLeave to have every counter. That counts as a declaration, but restricts no write.
 	CountersNamed bool
-	// Together has the patterns of the keys that splits keep in one range. See Client.KeepTogether.
-	Together [][]byte
 	// Doubts are those on record. CheckDate also asks the nodes for theirs.
 	Doubts []Doubt
 	// Stale is set if the node that answered could not reach the meta range, and gave what it last heard.
@@ -120,7 +118,6 @@ func policyOf(p *pb.Policy) Policy {
 		Stale:   p.GetStale(),
 
 		AlwaysLeave: s.GetAlwaysLeave(), CountersNamed: s.GetCountersNamed(), Counters: s.GetCounters(), NoCounters: s.GetNoCounters(),
-		Together: s.GetTogether(),
 	}
 }
 

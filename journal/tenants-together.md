@@ -1,5 +1,8 @@
 # Keeping a tenant's keys together
 
+**The setting was taken out before any release had it,** since 0.7.0 adds no feature. The commit "all: take out splits between tenants" has its code.
+The refusal of a `*` in a prefix of counters stays, as do the figures for each layout, whose ranges were split by hand.
+
 ## The problem
 
 The ledger's invoice writes a counter, the invoice, an index entry and a balance. With keys ordered by table those lie in four ranges, and it needs the whole

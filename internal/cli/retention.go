@@ -60,7 +60,7 @@ for good, so it asks first, or needs --yes. A longer one fills as time passes.`,
 					return usagef("retention: %w", err)
 				}
 			}
-			return a.admin().configure(ctx, f.settings(), listFlags{}, yes, false)
+			return a.admin().configure(ctx, f.settings(), leavingFlags{}, yes, false)
 		}),
 	}
 	addShorten(cmd, &yes)
@@ -73,24 +73,23 @@ func addShorten(cmd *cobra.Command, yes *bool) {
 
 func settingsCommand(a *app) *cobra.Command {
 	var f settingsFlags
-	var lists listFlags
+	var leave leavingFlags
 	var yes bool
 	cmd := &cobra.Command{
 		Use:   "settings",
 		Short: "Show or change the cluster's settings",
 		Example: `  ebb settings
   ebb settings --repair-after 30m
-  ebb settings --counters counter/ --always-leave outbox/
-  ebb settings --together 'tenant/*/'`,
+  ebb settings --counters counter/ --always-leave outbox/`,
 		Args: arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error {
-			return a.admin().configure(ctx, f.settings(), lists, yes, true)
+			return a.admin().configure(ctx, f.settings(), leave, yes, true)
 		}),
 	}
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask before a change that cannot be undone")
 	f.add(cmd)
 	f.addSingleNode(cmd)
-	lists.add(cmd)
+	leave.add(cmd)
 	return cmd
 }
 
@@ -127,19 +126,16 @@ func (a adminCommands) confirmSingleNode(ctx context.Context) error {
 	return a.confirm(ctx, "This cannot be undone: no node can then ever join the cluster. Mark it as a single node?")
 }
 
-func (a adminCommands) configure(ctx context.Context, changes client.Settings, lists listFlags, yes, showAll bool) error {
+func (a adminCommands) configure(ctx context.Context, changes client.Settings, leave leavingFlags, yes, showAll bool) error {
 	policy, err := a.client.Policy(ctx)
 	if err == nil && changes != (client.Settings{}) {
 		policy, err = a.changeSettings(ctx, changes, policy.Retention, yes)
 	}
-	if err == nil && lists.counters.given() { // first, so that keys which move from one list to the other are never on neither
-		policy, err = a.declareCounters(ctx, lists.counters)
+	if err == nil && leave.counters.given() { // first, so that keys which move from one list to the other are never on neither
+		policy, err = a.declareCounters(ctx, leave.counters)
 	}
-	if err == nil && len(lists.leave)+len(lists.stopLeaving) > 0 {
-		policy, err = a.changeList(ctx, a.client.AlwaysLeave, lists.leave, lists.stopLeaving)
-	}
-	if err == nil && len(lists.together)+len(lists.stopTogether) > 0 {
-		policy, err = a.changeList(ctx, a.client.KeepTogether, lists.together, lists.stopTogether)
+	if err == nil && len(leave.leave)+len(leave.stop) > 0 {
+		policy, err = a.changeAlwaysLeave(ctx, leave)
 	}
 	if err != nil {
 		return err
@@ -157,7 +153,7 @@ func (a adminCommands) configure(ctx context.Context, changes client.Settings, l
 	earliest := policy.Earliest(now)
 	if a.json {
 		return a.printJSON(addSettings(object{"earliest": earliest, "cluster": fmt.Sprintf("%016x", cluster), "always_leave": alwaysLeft(policy),
-			"counters": counterPrefixes(policy), "counters_declared": policy.CountersAnswered(), "together": keptTogether(policy)}, policy.Settings))
+			"counters": counterPrefixes(policy), "counters_declared": policy.CountersAnswered()}, policy.Settings))
 	}
 	t := a.table()
 	t.row("Retention", when.Duration(policy.Retention))
@@ -169,9 +165,6 @@ func (a adminCommands) configure(ctx context.Context, changes client.Settings, l
 		t.row("Counters", describeCounters(policy))
 		if left := alwaysLeft(policy); len(left) > 0 {
 			t.row("Always leave", strings.Join(left, ", "))
-		}
-		if together := keptTogether(policy); len(together) > 0 {
-			t.row("Keep together", strings.Join(together, ", "))
 		}
 		if policy.SingleNode {
 			t.row("Single node", "for good: no node can join")

@@ -124,11 +124,6 @@ func (r *runner) open(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if r.cluster != nil && r.etcd { // in one form, splits are steered to the edges of the space's parts
-		if _, err := r.admin.KeepTogether(ctx, [][]byte{[]byte(space.Prefix + "*/")}, nil); err != nil {
-			return err
-		}
-	}
 	if err := r.startBackups(ctx); err != nil {
 		return err
 	}

@@ -28,11 +28,8 @@ func TestTheListOfRelease5CountsAsADeclaration(t *testing.T) {
 	s := startRelease(t, release5, nodes)
 	s.old.nameCounters()
 	s.old.run("txn", "add", "next/t7", "3", "put", "invoice/3", "due")
-	together := []string{"settings", "--together", "tenant/*/"} // another list, which that release would drop
-	s.next.wantFailure("once every node runs this release", together...)
 	s.upgrade()
 	s.next.awaitHealth(newest)
-	s.next.run(together...)
 	s.next.run("txn", "--tag", "bad", "del", "invoice/3", "del", "next/t7")
 	repair := []string{"rewind", "--all", "--only-tag", "bad"}
 	for _, p := range []program{s.old, s.next} {

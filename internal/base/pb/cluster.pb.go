@@ -368,9 +368,7 @@ type Settings struct {
 	// Up to this timestamp, a write with an idempotency key may have left no trace: see Command.trace. Since cluster version 6.
 	UntracedUntil int64 `protobuf:"varint,1680,opt,name=untraced_until,json=untracedUntil,proto3" json:"untraced_until,omitempty"`
 	// Since cluster version 6.
-	Indexes *SecondaryIndexes `protobuf:"bytes,2300,opt,name=indexes,proto3" json:"indexes,omitempty"`
-	// Sorted patterns of the keys that splits keep together: see keys.Together. Since cluster version 6.
-	Together      [][]byte `protobuf:"bytes,2400,rep,name=together,proto3" json:"together,omitempty"`
+	Indexes       *SecondaryIndexes `protobuf:"bytes,2300,opt,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,13 +511,6 @@ func (x *Settings) GetUntracedUntil() int64 {
 func (x *Settings) GetIndexes() *SecondaryIndexes {
 	if x != nil {
 		return x.Indexes
-	}
-	return nil
-}
-
-func (x *Settings) GetTogether() [][]byte {
-	if x != nil {
-		return x.Together
 	}
 	return nil
 }
@@ -1604,12 +1595,9 @@ type Configure struct {
 	// The caller knows that always_leave then stands for all counters. Only clients of release 0.5.0 say so.
 	NamesCounters bool `protobuf:"varint,900,opt,name=names_counters,json=namesCounters,proto3" json:"names_counters,omitempty"`
 	// The same for Settings.counters, and that there are none. Those fields of settings are ignored.
-	Counters     [][]byte `protobuf:"bytes,1100,rep,name=counters,proto3" json:"counters,omitempty"`
-	StopCounting [][]byte `protobuf:"bytes,1101,rep,name=stop_counting,json=stopCounting,proto3" json:"stop_counting,omitempty"`
-	NoCounters   bool     `protobuf:"varint,1102,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
-	// The same for Settings.together.
-	Together      [][]byte `protobuf:"bytes,2400,rep,name=together,proto3" json:"together,omitempty"`
-	StopTogether  [][]byte `protobuf:"bytes,2401,rep,name=stop_together,json=stopTogether,proto3" json:"stop_together,omitempty"`
+	Counters      [][]byte `protobuf:"bytes,1100,rep,name=counters,proto3" json:"counters,omitempty"`
+	StopCounting  [][]byte `protobuf:"bytes,1101,rep,name=stop_counting,json=stopCounting,proto3" json:"stop_counting,omitempty"`
+	NoCounters    bool     `protobuf:"varint,1102,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1698,20 +1686,6 @@ func (x *Configure) GetNoCounters() bool {
 		return x.NoCounters
 	}
 	return false
-}
-
-func (x *Configure) GetTogether() [][]byte {
-	if x != nil {
-		return x.Together
-	}
-	return nil
-}
-
-func (x *Configure) GetStopTogether() [][]byte {
-	if x != nil {
-		return x.StopTogether
-	}
-	return nil
 }
 
 // PutPin adds a pin, or extends the one of that name, and returns it. A pin never comes to hold less.
@@ -3119,7 +3093,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\x85\x05\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xe8\x04\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -3139,8 +3113,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\tcopy_rate\x18\xe0\x03 \x01(\x04R\bcopyRate\x12,\n" +
 	"\x11users_unconfirmed\x18\xf4\x03 \x01(\bR\x10usersUnconfirmed\x12&\n" +
 	"\x0euntraced_until\x18\x90\r \x01(\x03R\runtracedUntil\x123\n" +
-	"\aindexes\x18\xfc\x11 \x01(\v2\x18.ebb.v1.SecondaryIndexesR\aindexes\x12\x1b\n" +
-	"\btogether\x18\xe0\x12 \x03(\fR\btogetherB\x14\n" +
+	"\aindexes\x18\xfc\x11 \x01(\v2\x18.ebb.v1.SecondaryIndexesR\aindexesB\x14\n" +
 	"\x12_old_history_until\":\n" +
 	"\bVersions\x12\x16\n" +
 	"\x06oldest\x18\x01 \x01(\rR\x06oldest\x12\x16\n" +
@@ -3235,7 +3208,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05packs\x18\xe9\x02 \x01(\bR\x05packs\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
-	"\x03Now\"\xfb\x02\n" +
+	"\x03Now\"\xb8\x02\n" +
 	"\tConfigure\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12(\n" +
 	"\x10replaces_at_most\x18\x02 \x01(\x03R\x0ereplacesAtMost\x12\"\n" +
@@ -3245,9 +3218,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bcounters\x18\xcc\b \x03(\fR\bcounters\x12$\n" +
 	"\rstop_counting\x18\xcd\b \x03(\fR\fstopCounting\x12 \n" +
 	"\vno_counters\x18\xce\b \x01(\bR\n" +
-	"noCounters\x12\x1b\n" +
-	"\btogether\x18\xe0\x12 \x03(\fR\btogether\x12$\n" +
-	"\rstop_together\x18\xe1\x12 \x03(\fR\fstopTogether\"}\n" +
+	"noCounters\"}\n" +
 	"\x06PutPin\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x17\n" +

@@ -70,8 +70,6 @@ func (m *Settings) decode(data []byte, borrow bool) error {
 			m.UntracedUntil = int64(d.varint())
 		case 2300:
 			d.check(orNew(&m.Indexes).decode(d.delimited(), borrow))
-		case 2400:
-			m.Together = append(m.Together, d.bytes())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -454,10 +452,6 @@ func (m *Configure) decode(data []byte, borrow bool) error {
 			m.StopCounting = append(m.StopCounting, d.bytes())
 		case 1102:
 			m.NoCounters = d.varint() != 0
-		case 2400:
-			m.Together = append(m.Together, d.bytes())
-		case 2401:
-			m.StopTogether = append(m.StopTogether, d.bytes())
 		default:
 			d.unknown(&m.unknownFields)
 		}

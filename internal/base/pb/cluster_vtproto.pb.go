@@ -83,15 +83,6 @@ func (m *Settings) CloneVT() *Settings {
 		tmpVal := *rhs
 		r.OldHistoryUntil = &tmpVal
 	}
-	if rhs := m.Together; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Together = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -602,24 +593,6 @@ func (m *Configure) CloneVT() *Configure {
 		}
 		r.StopCounting = tmpContainer
 	}
-	if rhs := m.Together; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Together = tmpContainer
-	}
-	if rhs := m.StopTogether; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.StopTogether = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1116,19 +1089,6 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Together) > 0 {
-		for iNdEx := len(m.Together) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Together[iNdEx])
-			copy(dAtA[i:], m.Together[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Together[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x96
-			i--
-			dAtA[i] = 0x82
-		}
 	}
 	if m.Indexes != nil {
 		size, err := m.Indexes.MarshalToSizedBufferVT(dAtA[:i])
@@ -2452,32 +2412,6 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.StopTogether) > 0 {
-		for iNdEx := len(m.StopTogether) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.StopTogether[iNdEx])
-			copy(dAtA[i:], m.StopTogether[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StopTogether[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x96
-			i--
-			dAtA[i] = 0x8a
-		}
-	}
-	if len(m.Together) > 0 {
-		for iNdEx := len(m.Together) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Together[iNdEx])
-			copy(dAtA[i:], m.Together[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Together[iNdEx])))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x96
-			i--
-			dAtA[i] = 0x82
-		}
 	}
 	if m.NoCounters {
 		i--
@@ -3824,12 +3758,6 @@ func (m *Settings) SizeVT() (n int) {
 		l = m.Indexes.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Together) > 0 {
-		for _, b := range m.Together {
-			l = len(b)
-			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4314,18 +4242,6 @@ func (m *Configure) SizeVT() (n int) {
 	}
 	if m.NoCounters {
 		n += 3
-	}
-	if len(m.Together) > 0 {
-		for _, b := range m.Together {
-			l = len(b)
-			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.StopTogether) > 0 {
-		for _, b := range m.StopTogether {
-			l = len(b)
-			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -93,7 +93,7 @@ func place(address string) string {
 func settings(s *pb.Settings) string {
 	return join(period("retention", s.GetRetention()), period("repair after", s.GetRepairAfter()), when(s.GetSingleNode(), "single node"),
 		when(s.GetRangeBytes() != 0, "range size "+text.Bytes(s.GetRangeBytes())), when(s.GetCopyRate() != 0, "copy rate "+text.Bytes(s.GetCopyRate())),
-		list("counters", s.GetCounters(), quote), when(s.GetNoCounters(), "no counters"), list("together", s.GetTogether(), quote))
+		list("counters", s.GetCounters(), quote), when(s.GetNoCounters(), "no counters"))
 }
 
 func describeUserChange(c *pb.ChangeUser) change {

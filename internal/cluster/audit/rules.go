@@ -91,8 +91,7 @@ func init() {
 	logChange[pb.Request_DropUser]((*pb.Request).GetDropUser, named[*pb.DropUser]("user remove"))
 	logChange[pb.Request_Configure]((*pb.Request).GetConfigure, func(c *pb.Configure) change {
 		return inRecords("settings", settings(c.GetSettings()), list("always leave", c.GetAlwaysLeave(), quote), list("stop leaving", c.GetStopLeaving(), quote),
-			list("counters", c.GetCounters(), quote), list("stop counting", c.GetStopCounting(), quote), when(c.GetNoCounters(), "no counters"),
-			list("together", c.GetTogether(), quote), list("stop together", c.GetStopTogether(), quote))
+			list("counters", c.GetCounters(), quote), list("stop counting", c.GetStopCounting(), quote), when(c.GetNoCounters(), "no counters"))
 	})
 	logChange[pb.Request_SetBackup]((*pb.Request).GetSetBackup, func(b *pb.SetBackup) change {
 		return inRecords("backup "+lower(b.GetAction()), place(b.GetUrl()), when(b.GetFull(), "full"),

@@ -146,7 +146,7 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 			}
 		}
 		settings := overlay(change, w.settings)
-		if err := cmp.Or(changeAlwaysLeave(settings, req), changeCounters(settings, req), changeTogether(settings, req)); err != nil {
+		if err := cmp.Or(changeAlwaysLeave(settings, req), changeCounters(settings, req)); err != nil {
 			return err
 		}
 		tx.PutMessage(settingsKey, settings)
@@ -165,7 +165,7 @@ func WithDefaults(settings *pb.Settings) *pb.Settings {
 		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
 		UntracedUntil:    settings.GetUntracedUntil(),
 		UsersUnconfirmed: settings.GetUsersUnconfirmed(), Counters: settings.GetCounters(), NoCounters: settings.GetNoCounters(),
-		Indexes: settings.GetIndexes(), Together: settings.GetTogether(),
+		Indexes: settings.GetIndexes(),
 	})
 }
 
@@ -181,7 +181,6 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 		Counters:        base.Counters,
 		NoCounters:      base.NoCounters,
 		Indexes:         base.Indexes,
-		Together:        base.Together,
 		Version:         base.Version,
 		MendedAt:        base.MendedAt,
 		MendedHorizon:   base.MendedHorizon,

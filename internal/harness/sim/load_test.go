@@ -3,8 +3,14 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/harness/sim/world"
 )
 
 // Virtual time offers the same rate on any machine. A split takes two periods of five seconds above 10,000 requests a second.
@@ -12,7 +18,7 @@ func TestSplitByLoad(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each case makes 200,000 requests")
 	}
-	const count = 20_000
+	const count, seconds, callers = 20_000, 17, 100
 	for _, c := range []struct {
 		name   string
 		rate   int
@@ -27,9 +33,36 @@ func TestSplitByLoad(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			splits := splitsAfter(t, 1<<20, nil, readAt(c.rate, func(n int) []byte { return fmt.Appendf(nil, "k%07d", c.key(n)) }))
-			if len(splits)+1 != c.ranges {
-				t.Errorf("there are %d ranges, and should be %d", len(splits)+1, c.ranges)
+			s := calm(3)
+			s.splitKeys = nil
+			cl, ctx, ranges := newCluster(world.New(1), Options{}, s), context.Background(), 0
+			must := func(err error) {
+				if err != nil {
+					cl.fail("scenario", "%v", err)
+				}
+			}
+			err := cl.world.Run(cl.driver, 10*maxEvents, func() {
+				cl.found()
+				through := client.Over(cl.driver, cl.network.Attach("load", cl.driver), client.Options{Endpoints: cl.others()})
+				began, sent := cl.world.Now(), 0
+				sched.Parallel(cl.driver, callers, callers, func(int) {
+					for sent < c.rate*seconds {
+						n := sent
+						sent++
+						cl.driver.Sleep(began + time.Duration(n)*time.Second/time.Duration(c.rate) - cl.world.Now())
+						_, _, err := through.GetMany(ctx, [][]byte{fmt.Appendf(nil, "k%07d", c.key(n))}, client.Current)
+						must(err)
+					}
+				})
+				cl.driver.Sleep(2 * time.Second)
+				for _, err := range through.Ranges(ctx, client.All()) {
+					must(err)
+					ranges++
+				}
+				cl.shutDown()
+			})
+			if err != nil || ranges != c.ranges {
+				t.Errorf("there are %d ranges, and should be %d (%v)", ranges, c.ranges, err)
 			}
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -47,13 +46,13 @@ func (l *load) count(q *Request) {
 	l.next = (l.next + 1) % samples
 }
 
-func (l *load) renew(now time.Duration, together keys.Together) {
+func (l *load) renew(now time.Duration) {
 	if elapsed := now - l.since; elapsed >= loadPeriod {
 		l.rate, l.requests, l.since = uint32(float64(l.requests)/elapsed.Seconds()), 0, now
 		candidate := l.candidate
 		l.candidate, l.proven = nil, nil
 		if l.rate >= splitLoad {
-			l.candidate = l.sparing(together, l.middle())
+			l.candidate = l.middle()
 			if l.divides(candidate) {
 				l.proven = candidate
 			}
@@ -66,35 +65,13 @@ func (l *load) renew(now time.Duration, together keys.Together) {
 
 // divides reports whether key has at least a quarter of the sampled requests on each side.
 func (l *load) divides(key []byte) bool {
-	below := l.below(key)
-	return min(below, len(l.keys)-below) >= samples/4
-}
-
-func (l *load) below(key []byte) (n int) {
+	below := 0
 	for _, sampled := range l.keys {
 		if bytes.Compare(sampled, key) < 0 {
-			n++
+			below++
 		}
 	}
-	return n
-}
-
-// sparing moves a split key to the edge of its group that is nearer the middle. If that would share too little of the load,
-// it keeps the key only if the group alone is too busy for a range.
-func (l *load) sparing(together keys.Together, key []byte) []byte {
-	group := together.Group(key)
-	if group == nil {
-		return key
-	}
-	edge, end := group, keys.Prefix(group).End
-	before, after := l.below(edge), samples-l.below(end)
-	if after > before {
-		edge = end
-	}
-	if !l.divides(edge) && int(l.rate)*(samples-before-after) >= splitLoad*samples {
-		return key
-	}
-	return edge
+	return min(below, len(l.keys)-below) >= samples/4
 }
 
 // middle returns a key with a good share of the sampled requests on each side, or nil if one key has most.
@@ -114,22 +91,20 @@ func (l *load) middle() []byte {
 // SplitPlan says why and where a range should split.
 type SplitPlan struct {
 	// Limit is set if the range has outgrown that size, and should be measured and split.
-	Limit    uint64
-	Together keys.Together
+	Limit uint64
 	// Key is otherwise where to split for load.
 	Key []byte
 }
 
 // PlanSplit returns the split that a leader wants, if any.
 func (r *Replica) PlanSplit() (plan SplitPlan, ok bool) {
-	settings := r.env.Window.Policy.GetSettings()
-	r.load.renew(r.now(), settings.GetTogether())
-	limit := settings.GetRangeBytes()
+	r.load.renew(r.now())
+	limit := r.env.Window.Policy.GetSettings().GetRangeBytes()
 	if r.desc.Id == pb.MetaRange || limit == 0 || !r.mayLog() {
 		return plan, false
 	}
 	if r.applied.Bytes > limit && (r.applied.Bytes/overgrowth > limit || !r.Maintenance.hasExpiredHistory()) {
-		return SplitPlan{Limit: limit, Together: settings.Together}, true
+		return SplitPlan{Limit: limit}, true
 	}
 	return SplitPlan{Key: r.load.proven}, r.load.proven != nil
 }

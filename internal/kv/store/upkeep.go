@@ -189,7 +189,7 @@ func (l *loop) chooseSplit(r *replica.Replica, plan replica.SplitPlan) (key []by
 		return nil, 0, err
 	}
 	// A range that is left full keeps a little room for later versions.
-	key, left, total, err := reader.SplitKey(plan.Limit-plan.Limit/16, plan.Together)
+	key, left, total, err := reader.SplitKey(plan.Limit - plan.Limit/16)
 	_ = reader.Close() // it fails only with the error that SplitKey has returned
 	if err != nil {
 		return nil, 0, err

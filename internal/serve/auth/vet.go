@@ -52,7 +52,6 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 	if s := policy.Settings; s != nil {
 		isForeign := func(prefix []byte) bool { return !u.hasRightIn(keys.Prefix(prefix)) }
 		s.Indexes = nil // ListIndexes gives those that u may know of
-		s.Together = slices.DeleteFunc(s.Together, func(pattern []byte) bool { return !u.hasRightIn(keys.PatternSpan(pattern)) })
 		answered := keys.CountersAnswered(s)
 		s.AlwaysLeave, s.Counters = slices.DeleteFunc(s.AlwaysLeave, isForeign), slices.DeleteFunc(s.Counters, isForeign)
 		s.NoCounters = s.NoCounters || answered && !keys.CountersAnswered(s) // none that concern u

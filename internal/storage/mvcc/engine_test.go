@@ -173,7 +173,7 @@ func TestSpanReadsStopAtTheirLimits(t *testing.T) {
 func TestSplitKey(t *testing.T) {
 	split := func(f *fixture) (key string, share float64) {
 		f.read(func(r *Reader) {
-			k, left, total, err := r.SplitKey(0, nil)
+			k, left, total, err := r.SplitKey(0)
 			f.must(err)
 			key, share = string(k), float64(left)/float64(total)
 		})
@@ -198,26 +198,6 @@ func TestSplitKey(t *testing.T) {
 	if key, share := split(f); key[0] != 'z' || math.Abs(share-0.5) > 0.01 {
 		t.Errorf("%q leaves %.3f on the left", key, share)
 	}
-}
-
-func TestSplitKeyFallsBetweenGroupsUnlessThereIsOnlyOne(t *testing.T) {
-	f := newFixture(t)
-	want := func(wanted string) {
-		t.Helper()
-		f.read(func(r *Reader) {
-			if key, _, _, err := r.SplitKey(0, keys.Together{[]byte("t/*/")}); string(key) != wanted || err != nil {
-				t.Errorf("the split is at %q, and should be at %q (%v)", key, wanted, err)
-			}
-		})
-	}
-	f.fill("t/b/", 100, 1, 50_000)
-	want("t/b/000050")
-	f.fill("t/c/", 10, 1, 50_000)
-	want("t/c/")
-	f.fill("t/a/", 20, 1, 50_000)
-	want("t/b/")
-	f.fill("u", 200, 1, 50_000)
-	want("u000035")
 }
 
 // The work of a read is counted here; BenchmarkMillionVersions in package query times it.

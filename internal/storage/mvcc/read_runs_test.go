@@ -107,7 +107,7 @@ func TestSplitKeyReadsLittleOfOneHugeKey(t *testing.T) {
 		})
 		f.view.Span = &pb.Span{Start: []byte("k"), End: keys.Next([]byte("l"))}
 		f.read(func(r *Reader) {
-			key, _, _, err := r.SplitKey(0, nil)
+			key, _, _, err := r.SplitKey(0)
 			if read := f.engine.Stats().ReadBytes; another && string(key) != "kz" || !another && (!errors.Is(err, ErrOneKey) || read > longKey) {
 				t.Errorf("with another key %v, it splits at %q after reading %d bytes: %v", another, key, read, err)
 			}

@@ -104,7 +104,7 @@ func TestRangeOfReceiptKeysSplitsAmongThem(t *testing.T) {
 		f.addReceipts(string(anchors[i]), 1, 10)
 	}
 	f.read(func(r *Reader) {
-		key, left, total, err := r.SplitKey(0, nil)
+		key, left, total, err := r.SplitKey(0)
 		below := len(slices.DeleteFunc(anchors, func(anchor []byte) bool { return bytes.Compare(anchor, key) >= 0 }))
 		if share := float64(left) / float64(total); err != nil || below < 490 || below > 510 || share < 0.49 || share > 0.51 {
 			t.Errorf("%d receipts and %d bytes of %d are below %q: %v", below, left, total, key, err)

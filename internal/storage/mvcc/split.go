@@ -34,8 +34,7 @@ type cut struct {
 //
 // The split halves the bytes, unless the newest writes are all on one side, as with ascending keys. The
 // other side will then not grow, so it gets up to full bytes, or a multiple of that. A full of 0 always halves.
-// It falls between the groups that are kept together, unless the view holds only one.
-func (r *Reader) SplitKey(full uint64, together keys.Together) (key []byte, left, total uint64, err error) {
+func (r *Reader) SplitKey(full uint64) (key []byte, left, total uint64, err error) {
 	lower, upper := r.view.Space.bounds(r.view.Span)
 	it, err := r.clone(lower, upper)
 	if err != nil {
@@ -43,7 +42,7 @@ func (r *Reader) SplitKey(full uint64, together keys.Together) (key []byte, left
 	}
 	var (
 		cuts      []cut
-		last      cut // the start of the present key, or of its group
+		last      cut // the start of the present key
 		gap, next uint64
 		asked     = keys.Overlap(r.view.Span, keys.ReceiptKeys()) // it could be split among those
 	)
@@ -52,15 +51,12 @@ func (r *Reader) SplitKey(full uint64, together keys.Together) (key []byte, left
 		if !ok {
 			return nil, 0, 0, errors.Join(errMalformed, it.Close())
 		}
-		if total == 0 && len(together) > 0 && bytes.Equal(together.Start(nameOf(prefix)), together.Start(r.lastKey(lower, upper))) {
-			together = nil
-		}
-		if name := together.Start(nameOf(prefix)); total == 0 || !bytes.Equal(name, last.key) {
+		if name := nameOf(prefix); total == 0 || !bytes.Equal(name, last.key) {
 			last = cut{append(last.key[:0], name...), total, at}
 		}
 		total += uint64(len(it.Key()) + valueSize(it))
 		if !asked && last.left == 0 && total > longKey {
-			if asked = true; bytes.Equal(last.key, r.lastKey(lower, upper)) {
+			if asked = true; r.endsWith(last.key, lower, upper) {
 				return nil, 0, 0, errors.Join(ErrOneKey, it.Close())
 			}
 		}
@@ -89,21 +85,19 @@ func (r *Reader) SplitKey(full uint64, together keys.Together) (key []byte, left
 	return r.countReceipts(key, left, total)
 }
 
-// lastKey returns the last key within some bounds, or nil if it cannot tell.
-func (r *Reader) lastKey(lower, upper []byte) (key []byte) {
+// endsWith reports whether a key is surely the last within some bounds.
+func (r *Reader) endsWith(key, lower, upper []byte) bool {
 	it, err := r.clone(lower, upper)
 	if err != nil {
-		return nil
+		return false
 	}
-	if it.Last() {
-		if prefix, _, ok := splitVersion(it.Key()); ok {
-			key = bytes.Clone(nameOf(prefix))
-		}
+	var prefix []byte
+	ok := it.Last()
+	if ok {
+		prefix, _, ok = splitVersion(it.Key())
 	}
-	if it.Close() != nil {
-		return nil
-	}
-	return key
+	ok = ok && bytes.Equal(nameOf(prefix), key)
+	return it.Close() == nil && ok
 }
 
 // countReceipts corrects a split of the view's versions for its receipts. Those under receipt keys are taken to lie above

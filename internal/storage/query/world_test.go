@@ -457,7 +457,7 @@ func (w *world) drain(n *node) error {
 		var got uint64
 		w.read(n, r, nil, func(reader *mvcc.Reader) {
 			var err error
-			_, _, got, err = reader.SplitKey(0, nil)
+			_, _, got, err = reader.SplitKey(0)
 			w.must(err)
 		})
 		if want := w.neededBytes(r.span); got != want {

@@ -170,21 +170,6 @@ func TestCutsDivideOnlyTheRangesThatTakeMuch(t *testing.T) {
 	}
 }
 
-func TestCutsFallInsideOnlyTheGroupsThatOutgrowARange(t *testing.T) {
-	file, _ := numbered(20_000, func(line int) string { return fmt.Sprintf("t/%02d/%05d", min(line/500, 20), line) })
-	c := checkSmall(t, []string{file})
-	c.keepTogether([][]byte{[]byte("t/*/")}, c.bytes/4)
-	cuts, err := c.cuts(t.Context(), &slowStore{}, c.bytes/8)
-	if err != nil || len(cuts) != 7 {
-		t.Fatalf("%q, %v", cuts, err)
-	}
-	for _, cut := range cuts {
-		if bytes.HasSuffix(cut, []byte("/")) == bytes.HasPrefix(cut, []byte("t/20/")) {
-			t.Errorf("there is a cut at %q", cut)
-		}
-	}
-}
-
 // The rewind that a failed import prints takes back every tag that begins like its own.
 func TestImportsThatShareASmallFirstFileShareNoTag(t *testing.T) {
 	const header = "key,value\n"

@@ -38,7 +38,6 @@ func (c *Contents) SplitAhead(ctx context.Context, db *client.Client, nodes int,
 	if err != nil {
 		return err
 	}
-	c.keepTogether(policy.Together, int(policy.RangeBytes))
 	cuts, err := c.cuts(ctx, cluster{db}, max(leastRangeBytes, min(c.bytes/(rangesPerNode*nodes), int(policy.RangeBytes/2))))
 	if err != nil || len(cuts) == 0 {
 		return err
@@ -48,19 +47,6 @@ func (c *Contents) SplitAhead(ctx context.Context, db *client.Client, nodes int,
 		return err
 	}
 	return c.awaitSpread(ctx, db, nodes)
-}
-
-// keepTogether moves the samples of each group that fits in a range to its start, so that no cut falls inside it.
-func (c *Contents) keepTogether(together keys.Together, rangeBytes int) {
-	sizes := map[string]int{}
-	for _, s := range c.samples {
-		sizes[string(together.Start(s.key))] += s.bytes
-	}
-	for i, s := range c.samples {
-		if start := together.Start(s.key); sizes[string(start)] <= rangeBytes {
-			c.samples[i].key = start
-		}
-	}
 }
 
 // cuts returns the keys at which to split, so that no range takes much more than share bytes.
