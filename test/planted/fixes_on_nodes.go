@@ -5,6 +5,12 @@ func init() {
 		{name: "fix: there is no round inside the fence", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.Advance", "if len(written) == 0 {", "if len(written) == 0 || fenced {"},
 		}},
+		{name: "fix: a plan follows the keys that it leaves", unit: "TestFixLeavesTheBusyKeysAmongItsOwn", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.named", "if s.Fix.GetDraft() != nil {", "if true {"},
+		}},
+		{name: "fix: a range stages any key", unit: "TestRangeRefusesAPlanThatWritesALeftKey", unitIn: "harness/sim", edits: []edit{
+			{"kv/replica.stagePiece", "p.Bounds != nil &&", "false &&"},
+		}},
 		{name: "fix: a plan trusts the fences of an attempt that failed", unit: "TestFixSeesAWriteBehindALapsedFence", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.Advance", "if len(s.unread) > 0 {", "if false {"},
 		}},

@@ -1134,7 +1134,10 @@ type FixPiece struct {
 	// Traffic is waiting for it.
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Drops all that the job has staged for this plan and earlier ones, unless that is fenced or committed.
-	Drop          bool `protobuf:"varint,6,opt,name=drop,proto3" json:"drop,omitempty"`
+	Drop bool `protobuf:"varint,6,opt,name=drop,proto3" json:"drop,omitempty"`
+	// The fix's spans, without the keys that it leaves, as far as they concern the piece. A range refuses a version outside them.
+	// They are not logged. A node of release 0.6.0 neither sends nor checks them.
+	Bounds        *FixBounds `protobuf:"bytes,3000,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1214,57 @@ func (x *FixPiece) GetDrop() bool {
 	return false
 }
 
+func (x *FixPiece) GetBounds() *FixBounds {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
+type FixBounds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FixBounds) Reset() {
+	*x = FixBounds{}
+	mi := &file_repair_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FixBounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FixBounds) ProtoMessage() {}
+
+func (x *FixBounds) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FixBounds.ProtoReflect.Descriptor instead.
+func (*FixBounds) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FixBounds) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // StagedFix is a range's record of a fix whose versions lie in the staged region.
 type StagedFix struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1230,7 +1284,7 @@ type StagedFix struct {
 
 func (x *StagedFix) Reset() {
 	*x = StagedFix{}
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1296,7 @@ func (x *StagedFix) String() string {
 func (*StagedFix) ProtoMessage() {}
 
 func (x *StagedFix) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[11]
+	mi := &file_repair_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1309,7 @@ func (x *StagedFix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedFix.ProtoReflect.Descriptor instead.
 func (*StagedFix) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{11}
+	return file_repair_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StagedFix) GetJob() uint64 {
@@ -1327,7 +1381,7 @@ type SpanDelete struct {
 
 func (x *SpanDelete) Reset() {
 	*x = SpanDelete{}
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1393,7 @@ func (x *SpanDelete) String() string {
 func (*SpanDelete) ProtoMessage() {}
 
 func (x *SpanDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[12]
+	mi := &file_repair_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1406,7 @@ func (x *SpanDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete.ProtoReflect.Descriptor instead.
 func (*SpanDelete) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{12}
+	return file_repair_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SpanDelete) GetAt() int64 {
@@ -1431,7 +1485,7 @@ type Mend struct {
 
 func (x *Mend) Reset() {
 	*x = Mend{}
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1497,7 @@ func (x *Mend) String() string {
 func (*Mend) ProtoMessage() {}
 
 func (x *Mend) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[13]
+	mi := &file_repair_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1510,7 @@ func (x *Mend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mend.ProtoReflect.Descriptor instead.
 func (*Mend) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{13}
+	return file_repair_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Mend) GetSpan() *Span {
@@ -1484,7 +1538,7 @@ type ViewQuery struct {
 
 func (x *ViewQuery) Reset() {
 	*x = ViewQuery{}
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1550,7 @@ func (x *ViewQuery) String() string {
 func (*ViewQuery) ProtoMessage() {}
 
 func (x *ViewQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[14]
+	mi := &file_repair_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1563,7 @@ func (x *ViewQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ViewQuery.ProtoReflect.Descriptor instead.
 func (*ViewQuery) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{14}
+	return file_repair_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ViewQuery) GetPreview() string {
@@ -1532,7 +1586,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_repair_proto_msgTypes[15]
+	mi := &file_repair_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1598,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[15]
+	mi := &file_repair_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1611,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{15}
+	return file_repair_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Audit) GetPreview() string {
@@ -1597,7 +1651,7 @@ type Drift struct {
 
 func (x *Drift) Reset() {
 	*x = Drift{}
-	mi := &file_repair_proto_msgTypes[16]
+	mi := &file_repair_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1663,7 @@ func (x *Drift) String() string {
 func (*Drift) ProtoMessage() {}
 
 func (x *Drift) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[16]
+	mi := &file_repair_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1676,7 @@ func (x *Drift) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drift.ProtoReflect.Descriptor instead.
 func (*Drift) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{16}
+	return file_repair_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Drift) GetStay() uint64 {
@@ -1664,7 +1718,7 @@ type ChangedSide struct {
 
 func (x *ChangedSide) Reset() {
 	*x = ChangedSide{}
-	mi := &file_repair_proto_msgTypes[17]
+	mi := &file_repair_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1730,7 @@ func (x *ChangedSide) String() string {
 func (*ChangedSide) ProtoMessage() {}
 
 func (x *ChangedSide) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[17]
+	mi := &file_repair_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1743,7 @@ func (x *ChangedSide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedSide.ProtoReflect.Descriptor instead.
 func (*ChangedSide) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{17}
+	return file_repair_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangedSide) GetAt() int64 {
@@ -1729,7 +1783,7 @@ type SpanDelete_Part struct {
 
 func (x *SpanDelete_Part) Reset() {
 	*x = SpanDelete_Part{}
-	mi := &file_repair_proto_msgTypes[18]
+	mi := &file_repair_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1795,7 @@ func (x *SpanDelete_Part) String() string {
 func (*SpanDelete_Part) ProtoMessage() {}
 
 func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_repair_proto_msgTypes[18]
+	mi := &file_repair_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1808,7 @@ func (x *SpanDelete_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanDelete_Part.ProtoReflect.Descriptor instead.
 func (*SpanDelete_Part) Descriptor() ([]byte, []int) {
-	return file_repair_proto_rawDescGZIP(), []int{12, 0}
+	return file_repair_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *SpanDelete_Part) GetSpans() []*Span {
@@ -1890,14 +1944,17 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"exceptions\x18\x05 \x01(\v2\x12.ebb.v1.ExceptionsR\n" +
 	"exceptions\x12\"\n" +
-	"\x03fix\x18\x06 \x01(\v2\x10.ebb.v1.FixPieceR\x03fix\"\x92\x01\n" +
+	"\x03fix\x18\x06 \x01(\v2\x10.ebb.v1.FixPieceR\x03fix\"\xbe\x01\n" +
 	"\bFixPiece\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
 	"\bversions\x18\x03 \x01(\fR\bversions\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x16\n" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x12\n" +
-	"\x04drop\x18\x06 \x01(\bR\x04drop\"\xad\x01\n" +
+	"\x04drop\x18\x06 \x01(\bR\x04drop\x12*\n" +
+	"\x06bounds\x18\xb8\x17 \x01(\v2\x11.ebb.v1.FixBoundsR\x06bounds\"/\n" +
+	"\tFixBounds\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xad\x01\n" +
 	"\tStagedFix\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\x04R\x04plan\x12\x14\n" +
@@ -1956,7 +2013,7 @@ func file_repair_proto_rawDescGZIP() []byte {
 }
 
 var file_repair_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_repair_proto_goTypes = []any{
 	(Progress_Step)(0),        // 0: ebb.v1.Progress.Step
 	(Transaction_Fate)(0),     // 1: ebb.v1.Transaction.Fate
@@ -1971,75 +2028,78 @@ var file_repair_proto_goTypes = []any{
 	(*Transaction)(nil),       // 10: ebb.v1.Transaction
 	(*Stage)(nil),             // 11: ebb.v1.Stage
 	(*FixPiece)(nil),          // 12: ebb.v1.FixPiece
-	(*StagedFix)(nil),         // 13: ebb.v1.StagedFix
-	(*SpanDelete)(nil),        // 14: ebb.v1.SpanDelete
-	(*Mend)(nil),              // 15: ebb.v1.Mend
-	(*ViewQuery)(nil),         // 16: ebb.v1.ViewQuery
-	(*Audit)(nil),             // 17: ebb.v1.Audit
-	(*Drift)(nil),             // 18: ebb.v1.Drift
-	(*ChangedSide)(nil),       // 19: ebb.v1.ChangedSide
-	(*SpanDelete_Part)(nil),   // 20: ebb.v1.SpanDelete.Part
-	(*PrefixCount)(nil),       // 21: ebb.v1.PrefixCount
-	(*Span)(nil),              // 22: ebb.v1.Span
-	(*Rule)(nil),              // 23: ebb.v1.Rule
-	(*Page)(nil),              // 24: ebb.v1.Page
-	(*TransactionSearch)(nil), // 25: ebb.v1.TransactionSearch
-	(*Fix)(nil),               // 26: ebb.v1.Fix
-	(*Error)(nil),             // 27: ebb.v1.Error
-	(*PageResult)(nil),        // 28: ebb.v1.PageResult
-	(*LoweredNumber)(nil),     // 29: ebb.v1.LoweredNumber
-	(*Unjudged)(nil),          // 30: ebb.v1.Unjudged
-	(*TransactionList)(nil),   // 31: ebb.v1.TransactionList
-	(*FixAccount)(nil),        // 32: ebb.v1.FixAccount
-	(*ListedWrite)(nil),       // 33: ebb.v1.ListedWrite
-	(*Exceptions)(nil),        // 34: ebb.v1.Exceptions
+	(*FixBounds)(nil),         // 13: ebb.v1.FixBounds
+	(*StagedFix)(nil),         // 14: ebb.v1.StagedFix
+	(*SpanDelete)(nil),        // 15: ebb.v1.SpanDelete
+	(*Mend)(nil),              // 16: ebb.v1.Mend
+	(*ViewQuery)(nil),         // 17: ebb.v1.ViewQuery
+	(*Audit)(nil),             // 18: ebb.v1.Audit
+	(*Drift)(nil),             // 19: ebb.v1.Drift
+	(*ChangedSide)(nil),       // 20: ebb.v1.ChangedSide
+	(*SpanDelete_Part)(nil),   // 21: ebb.v1.SpanDelete.Part
+	(*PrefixCount)(nil),       // 22: ebb.v1.PrefixCount
+	(*Span)(nil),              // 23: ebb.v1.Span
+	(*Rule)(nil),              // 24: ebb.v1.Rule
+	(*Page)(nil),              // 25: ebb.v1.Page
+	(*TransactionSearch)(nil), // 26: ebb.v1.TransactionSearch
+	(*Fix)(nil),               // 27: ebb.v1.Fix
+	(*Error)(nil),             // 28: ebb.v1.Error
+	(*PageResult)(nil),        // 29: ebb.v1.PageResult
+	(*LoweredNumber)(nil),     // 30: ebb.v1.LoweredNumber
+	(*Unjudged)(nil),          // 31: ebb.v1.Unjudged
+	(*TransactionList)(nil),   // 32: ebb.v1.TransactionList
+	(*FixAccount)(nil),        // 33: ebb.v1.FixAccount
+	(*ListedWrite)(nil),       // 34: ebb.v1.ListedWrite
+	(*Exceptions)(nil),        // 35: ebb.v1.Exceptions
 }
 var file_repair_proto_depIdxs = []int32{
-	21, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
-	22, // 1: ebb.v1.Account.outside_spans:type_name -> ebb.v1.Span
-	21, // 2: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
-	22, // 3: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
-	22, // 4: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
-	23, // 5: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
-	22, // 6: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
-	24, // 7: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
+	22, // 0: ebb.v1.Account.outside_prefixes:type_name -> ebb.v1.PrefixCount
+	23, // 1: ebb.v1.Account.outside_spans:type_name -> ebb.v1.Span
+	22, // 2: ebb.v1.Account.holding:type_name -> ebb.v1.PrefixCount
+	23, // 3: ebb.v1.PreviewRewind.spans:type_name -> ebb.v1.Span
+	23, // 4: ebb.v1.PreviewRewind.leave:type_name -> ebb.v1.Span
+	24, // 5: ebb.v1.PreviewRewind.rule:type_name -> ebb.v1.Rule
+	23, // 6: ebb.v1.PreviewRewind.not_counters:type_name -> ebb.v1.Span
+	25, // 7: ebb.v1.PreviewRewind.changes:type_name -> ebb.v1.Page
 	7,  // 8: ebb.v1.PreviewRewind.transactions:type_name -> ebb.v1.TransactionsQuery
-	25, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
-	16, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
+	26, // 9: ebb.v1.PreviewRewind.search:type_name -> ebb.v1.TransactionSearch
+	17, // 10: ebb.v1.PreviewRewind.view:type_name -> ebb.v1.ViewQuery
 	6,  // 11: ebb.v1.PreviewRewind.lowered:type_name -> ebb.v1.LoweredQuery
-	26, // 12: ebb.v1.PreviewRewind.fix:type_name -> ebb.v1.Fix
-	22, // 13: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
-	22, // 14: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
-	22, // 15: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
-	22, // 16: ebb.v1.LoweredQuery.spans:type_name -> ebb.v1.Span
+	27, // 12: ebb.v1.PreviewRewind.fix:type_name -> ebb.v1.Fix
+	23, // 13: ebb.v1.GetLeftKeys.spans:type_name -> ebb.v1.Span
+	23, // 14: ebb.v1.GetLeftKeys.leave:type_name -> ebb.v1.Span
+	23, // 15: ebb.v1.LeftKeys.leave:type_name -> ebb.v1.Span
+	23, // 16: ebb.v1.LoweredQuery.spans:type_name -> ebb.v1.Span
 	2,  // 17: ebb.v1.PreviewResult.account:type_name -> ebb.v1.Account
-	27, // 18: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
-	28, // 19: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
+	28, // 18: ebb.v1.PreviewResult.refusal:type_name -> ebb.v1.Error
+	29, // 19: ebb.v1.PreviewResult.page:type_name -> ebb.v1.PageResult
 	10, // 20: ebb.v1.PreviewResult.transactions:type_name -> ebb.v1.Transaction
-	27, // 21: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
-	29, // 22: ebb.v1.PreviewResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
-	25, // 23: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
-	30, // 24: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
-	31, // 25: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
+	28, // 21: ebb.v1.PreviewResult.setback:type_name -> ebb.v1.Error
+	30, // 22: ebb.v1.PreviewResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	26, // 23: ebb.v1.PreviewResult.next:type_name -> ebb.v1.TransactionSearch
+	31, // 24: ebb.v1.PreviewResult.unjudged:type_name -> ebb.v1.Unjudged
+	32, // 25: ebb.v1.PreviewResult.exceptions:type_name -> ebb.v1.TransactionList
 	9,  // 26: ebb.v1.PreviewResult.progress:type_name -> ebb.v1.Progress
-	32, // 27: ebb.v1.PreviewResult.fix:type_name -> ebb.v1.FixAccount
+	33, // 27: ebb.v1.PreviewResult.fix:type_name -> ebb.v1.FixAccount
 	0,  // 28: ebb.v1.Progress.step:type_name -> ebb.v1.Progress.Step
 	1,  // 29: ebb.v1.Transaction.fate:type_name -> ebb.v1.Transaction.Fate
-	33, // 30: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
-	22, // 31: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
-	34, // 32: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
+	34, // 30: ebb.v1.Transaction.writes:type_name -> ebb.v1.ListedWrite
+	23, // 31: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
+	35, // 32: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
 	12, // 33: ebb.v1.Stage.fix:type_name -> ebb.v1.FixPiece
-	22, // 34: ebb.v1.StagedFix.span:type_name -> ebb.v1.Span
-	20, // 35: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	22, // 36: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	14, // 37: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	19, // 38: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
-	22, // 39: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	13, // 34: ebb.v1.FixPiece.bounds:type_name -> ebb.v1.FixBounds
+	23, // 35: ebb.v1.FixBounds.spans:type_name -> ebb.v1.Span
+	23, // 36: ebb.v1.StagedFix.span:type_name -> ebb.v1.Span
+	21, // 37: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	23, // 38: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	15, // 39: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	20, // 40: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	23, // 41: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -2061,14 +2121,14 @@ func file_repair_proto_init() {
 		(*PreviewRewind_View)(nil),
 		(*PreviewRewind_Lowered)(nil),
 	}
-	file_repair_proto_msgTypes[15].OneofWrappers = []any{}
+	file_repair_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

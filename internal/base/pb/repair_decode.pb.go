@@ -306,6 +306,23 @@ func (m *FixPiece) decode(data []byte, borrow bool) error {
 			m.Fenced = d.varint() != 0
 		case 6:
 			m.Drop = d.varint() != 0
+		case 3000:
+			d.check(orNew(&m.Bounds).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *FixBounds) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *FixBounds) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *FixBounds) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

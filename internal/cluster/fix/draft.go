@@ -215,7 +215,7 @@ func (d *draft) order() {
 
 // checkWithin refuses a draft that reaches outside its fix, whose spans are what its user's rights were checked for.
 func (d *draft) checkWithin(s Spec) error {
-	all := keys.Union(s.Spans, s.Leave)
+	all := s.named()
 	for i, t := range d.txns {
 		var problem string
 		if t.ReadAt < s.To || t.ReadAt > s.Fix.At {

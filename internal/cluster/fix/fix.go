@@ -89,6 +89,14 @@ func Check(f *pb.Fix) error {
 	return nil
 }
 
+// named returns the keys on which the plan may depend. Only a draft can name one that is left, and no fix writes one.
+func (s Spec) named() []*pb.Span {
+	if s.Fix.GetDraft() != nil {
+		return keys.Union(s.Spans, s.Leave)
+	}
+	return s.Spans
+}
+
 func (s Spec) query() *pb.FixQuery { return &pb.FixQuery{Fix: s.Fix, To: s.To, Rule: s.Rule} }
 
 // readAt returns the timestamp as of which to read for a plan. A restore that has committed did just what differed before that.

@@ -44,11 +44,10 @@ func (e *Env) Unsolved(s Spec, at int64) *Plan { return &Plan{env: e, spec: s, a
 
 // Changes lists the first keys of a page that the fix changes or leaves in conflict. stored names its exceptions.
 func (p *Plan) Changes(ctx context.Context, stored *pb.TransactionList, listing *pb.Page) (*pb.PageResult, error) {
-	if p.spec.Fix.GetDraft() != nil { // it may have written to keys that are left
-		return p.draftChanges(ctx, keys.Common(listing.Spans, keys.Union(p.spec.Spans, p.spec.Leave)), listing)
-	}
-	spans := keys.Common(listing.Spans, p.spec.Spans)
-	if len(spans) == 0 {
+	spans := keys.Common(listing.Spans, p.spec.named())
+	if p.spec.Fix.GetDraft() != nil {
+		return p.draftChanges(ctx, spans, listing)
+	} else if len(spans) == 0 {
 		return &pb.PageResult{At: p.at}, nil
 	} else if p.source != nil {
 		return p.restoredChanges(ctx, spans, listing)

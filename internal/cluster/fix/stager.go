@@ -135,8 +135,8 @@ func (s *stager) send(ctx context.Context, versions []stagedVersion) error {
 	for _, v := range versions {
 		size += v.to - v.from
 	}
-	piece := s.stage.CloneVT()
-	piece.Spans, piece.Fix.Count, piece.Fix.Versions = []*pb.Span{spanOf(versions)}, uint32(len(versions)), make([]byte, 0, size)
+	piece := narrowed(s.stage, spanOf(versions))
+	piece.Fix.Count, piece.Fix.Versions = uint32(len(versions)), make([]byte, 0, size)
 	for _, v := range versions {
 		piece.Fix.Versions = append(piece.Fix.Versions, s.packed[v.from:v.to]...)
 	}

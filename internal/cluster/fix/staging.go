@@ -49,7 +49,8 @@ type follower interface {
 }
 
 // IsVoid reports whether an error means that a plan must be dropped, and another begun.
-func IsVoid(err error) bool { return pb.Is(err, pb.Code_ERASED) }
+// That is so once it has lost a key to an erasure, or a range has refused one of its pieces.
+func IsVoid(err error) bool { return pb.Is(err, pb.Code_ERASED) || pb.Is(err, pb.Code_INVALID) }
 
 // NewStaging returns one that has yet to begin. It must be closed.
 func (e *Env) NewStaging(s Spec, user string, expires int64, t *Tally, countRound func(context.Context) (uint64, error)) *Staging {
@@ -90,7 +91,7 @@ func (s *Staging) Begin(ctx context.Context, at int64) error {
 		return err
 	}
 	watched, err := s.follower.begin(ctx, p)
-	s.At, s.Watched = at, keys.Common(keys.Normalize(watched), keys.Union(s.spec.Spans, s.spec.Leave))
+	s.At, s.Watched = at, keys.Common(keys.Normalize(watched), s.spec.named())
 	return err
 }
 

@@ -77,10 +77,18 @@ func (r fixing) stagePiece(q *Request, s *pb.Stage) (answered bool) {
 	default:
 		if err := r.checkRoom([][]*pb.Write{{{Kind: pb.Write_PUT}}}); err != nil {
 			return q.fail(err)
+		} else if p.Bounds != nil && !mvcc.StagesWithin(p.Versions, p.Bounds.Spans) {
+			return q.fail(pb.Errorf(pb.Code_INVALID, "range %d refused the fix's plan, which would write a key that is left or is outside its spans", r.desc.Id))
 		}
 	}
-	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Stage: s}, q, &pb.Response{})
+	r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Stage: withoutBounds(s)}, q, &pb.Response{})
 	return true
+}
+
+// withoutBounds returns a piece as it is logged. The request's other tries may share s.
+func withoutBounds(s *pb.Stage) *pb.Stage {
+	p := s.Fix
+	return &pb.Stage{Job: s.Job, Spans: s.Spans, Expires: s.Expires, Fix: &pb.FixPiece{Plan: p.Plan, Round: p.Round, Versions: p.Versions, Count: p.Count, Fenced: p.Fenced, Drop: p.Drop}}
 }
 
 func (r fixing) applyPiece(s *pb.Stage) {

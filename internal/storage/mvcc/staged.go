@@ -67,6 +67,16 @@ func AppendStaged(packed, key []byte, v *Stored) []byte {
 	return append(append(binary.AppendUvarint(packed, uint64(len(header)+len(v.Value))), header...), v.Value...)
 }
 
+// StagesWithin reports whether some packed versions are all of a set of keys. Those that only take one back may be of any.
+func StagesWithin(packed []byte, set []*pb.Span) bool {
+	for in := (rows.Fields{Rest: packed}); len(in.Rest) > 0; {
+		if key, value := in.Bytes(), in.Bytes(); in.Malformed || len(value) > 0 && !keys.Has(set, key) {
+			return false
+		}
+	}
+	return true
+}
+
 // Stage stores some packed versions of a fix, but for those of a set of keys.
 func (b *Batch) Stage(f *pb.StagedFix, packed []byte, except []*pb.Span) {
 	suffix, in := stagedSuffix(f), rows.Fields{Rest: packed}
