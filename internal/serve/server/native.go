@@ -36,6 +36,9 @@ func (f *front) admitNative(from net.Addr, state *tls.ConnectionState, greeting 
 		return transport.Caller{}, refusal
 	}
 	handle := session.Restrict(f.node.Handle)
+	if audience == users && !pb.GateFix.OpenAt(greeting.Versions.GetNewest()) {
+		handle = withoutFixes(handle)
+	}
 	if f.gateway != nil {
 		return transport.Caller{Handle: handle, Refused: f.spend}, nil
 	}
