@@ -1,6 +1,6 @@
 # An image with the ebb program and no shell. From the root of a clone:
 #
-#   docker build -f deploy/Dockerfile -t ebb:0.6.0 .
+#   docker build -f deploy/Dockerfile -t ebb:0.7.0 .
 #
 # docs/containers.md says how to use it, and how far it has been tested.
 

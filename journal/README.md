@@ -129,6 +129,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 - [cheaper-transactions](cheaper-transactions.md): What each change saved, and what is left. **Partly superseded:** [smaller-core](smaller-core.md) undoes several.
 - [shorter-commit](shorter-commit.md): The first round beside the prepare, against parallel commits. What hurrying costs, and why resolves do not wait for company.
 - [tenants-together](tenants-together.md): Splits that fall between tenants, what each layout of an invoice costs, and why counters take no pattern.
+- [after-0.6.0](after-0.6.0.md): Taking in a large body of work that assumed the last release's cluster version, and the gate that it hid.
 - [clearing](clearing.md): One queue for transfers among many busy keys. **Partly superseded:** who goes there by [one-commit](one-commit.md).
 - [one-commit](one-commit.md): Every attempt is a group, and what a group waits for. Hot keys over slow hops.
 - [dividing-the-replica](dividing-the-replica.md): Taking order, concurrency and the commit protocol out of `Replica`.

@@ -76,7 +76,7 @@ spec:
                 matchLabels: {app.kubernetes.io/name: ebb}
       containers:
         - name: ebb
-          image: ebb:0.6.0
+          image: ebb:0.7.0
           args:
             - node
             - --data=/var/lib/ebb/data

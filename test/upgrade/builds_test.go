@@ -27,6 +27,7 @@ var (
 	release3 = newRelease("0.3.0", "32b9b05b")
 	release4 = newRelease("0.4.0", "92e4fd0d")
 	release5 = newRelease("0.5.0", "8a50ef5f", "updater", "load")
+	release6 = newRelease("0.6.0", "8fa4fda2", "updater", "load")
 )
 
 // builds holds what the tests build, each thing once.

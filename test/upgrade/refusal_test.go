@@ -96,11 +96,18 @@ func TestClusterBelowVersion5DoesNotRollButServesAfterAFullStop(t *testing.T) {
 }
 
 func TestNodeCanGoBackUntilTheVersionRises(t *testing.T) {
-	s := startRelease(t, release5, nodes)
+	t.Parallel()
+	for version, r := range map[uint32]release{pb.Version5: release5, pb.Version6: release6} {
+		t.Run(r.name, func(t *testing.T) { goBack(t, r, version) })
+	}
+}
+
+func goBack(t *testing.T, r release, version uint32) {
+	s := startRelease(t, r, nodes)
 	for _, build := range []program{s.next, s.old} {
 		for node := range nodes - 1 {
 			s.restartWith(build, node)
-			s.next.awaitHealth(pb.Version5)
+			s.next.awaitHealth(version)
 		}
 		build.repairAnIncident(build.name, "--no-counters")
 	}

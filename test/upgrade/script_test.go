@@ -11,14 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
 // The operator's command asks this test to upgrade a node, and fails at the second. The script's next run must go on from there.
 // One run is given the exact build, and the other only its release.
 func TestRollingUpgradeScript(t *testing.T) {
-	s := startRelease(t, release5, nodes)
+	s := startRelease(t, release6, nodes)
 	var build struct{ Version string }
 	check(t, json.Unmarshal([]byte(s.next.run("version", "--json")), &build))
 	var upgraded []int
@@ -50,5 +48,5 @@ func TestRollingUpgradeScript(t *testing.T) {
 	if slices.Sort(upgraded); !slices.Equal(upgraded, []int{0, 1, 2}) {
 		t.Errorf("it upgraded %v", upgraded)
 	}
-	s.next.awaitHealth(pb.Version5 + 1)
+	s.next.awaitHealth(newest)
 }

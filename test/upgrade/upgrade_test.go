@@ -28,10 +28,16 @@ func TestFullStopUpgrade(t *testing.T) {
 }
 
 // The Go program runs on through the full stop.
-func TestProgramsOfTheLastReleaseWorkUnchanged(t *testing.T) {
-	s := startRelease(t, release5, 5)
-	s.old.nameCounters()
-	update := s.startProgram(release5.path(t, "updater"))
+func TestProgramsOfTheLastReleasesWorkUnchanged(t *testing.T) {
+	t.Parallel()
+	t.Run(release5.name, func(t *testing.T) { programsWorkUnchanged(t, release5, program.nameCounters) })
+	t.Run(release6.name, func(t *testing.T) { programsWorkUnchanged(t, release6, program.declareCounters) })
+}
+
+func programsWorkUnchanged(t *testing.T, r release, declare func(program)) {
+	s := startRelease(t, r, 5)
+	declare(s.old)
+	update := s.startProgram(r.path(t, "updater"))
 	update("before")
 	s.upgrade()
 	s.old.awaitHealth(newest)
@@ -56,19 +62,25 @@ func TestRollingUpgrade(t *testing.T) {
 
 // Go programs of both releases are at work all the while, and none of their calls may fail.
 func TestRollingUpgradeFromTheLastReleaseUnderLoad(t *testing.T) {
+	s := startRelease(t, release6, nodes)
+	s.old.declareCounters()
+	s.roll(pb.Version6, release6.path(t, "updater"), release6.path(t, "load"), buildProgram(t, "updater"), buildProgram(t, "load"))
+}
+
+func TestRollingUpgradeFromRelease5UnderLoad(t *testing.T) {
 	s := startRelease(t, release5, nodes)
 	s.old.nameCounters()
 	s.roll(pb.Version5, release5.path(t, "updater"), release5.path(t, "load"), buildProgram(t, "updater"), buildProgram(t, "load"))
 }
 
-// roll upgrades from a cluster version to the next, beside some programs from testdata.
+// roll upgrades from a cluster version, beside some programs from testdata.
 func (s *site) roll(from uint32, programs ...string) {
 	var running []func(round string)
 	for _, path := range programs {
 		running = append(running, s.startProgram(path))
 	}
 	var repaired []string
-	for upgraded, version := range [nodes + 1]uint32{from, from, from, from + 1} {
+	for upgraded, version := range [nodes + 1]uint32{from, from, from, max(newest, from+1)} {
 		if upgraded > 0 {
 			s.restartWith(s.next, upgraded-1)
 		}

@@ -20,7 +20,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: init
-          image: ebb:0.6.0
+          image: ebb:0.7.0
           args:
             - init
             - --if-needed

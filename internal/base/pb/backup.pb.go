@@ -1735,7 +1735,7 @@ type BackupIndex_Entry struct {
 	Checksum uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// If set, it encloses the block's keys.
 	Span *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	// If set, it encloses those too, and all keys whose values the block may quote. Since cluster version 6.
+	// If set, it encloses those too, and all keys whose values the block may quote. Since cluster version 7.
 	Reach         *Span `protobuf:"bytes,5,opt,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -11,7 +11,7 @@ type Gate uint32
 // The gates of cluster version 6. Each says what a node of release 0.5.0 would get wrong.
 const (
 	// GateAbridged is for the notes in the index of changes, which it would misread, and for the fields by which a query reads less:
-	// ChainsQuery.abridged, Rule.suspects, UseCache and the estimates.
+	// ChainsQuery.abridged, Rule.suspects and the estimates.
 	GateAbridged Gate = Version6
 	// GateCounters is declared counters. It would drop the setting, accept a write that lowers one, and set them back in a repair.
 	GateCounters Gate = Version6
@@ -43,6 +43,8 @@ const (
 const (
 	// GateOtherRanges is for FindLeader.others, which it would refuse.
 	GateOtherRanges Gate = Version7
+	// GateCensusCaches is for UseCache, which it would refuse, and for the fields of CountSlice that fill and name the caches.
+	GateCensusCaches Gate = Version7
 	// GateBackupPurge is for PurgeBackup and BackupIndex.Entry.reach. It would take a file that either has touched for damaged.
 	GateBackupPurge Gate = Version7
 	// GateIfNewest is for StartRewind.if_newest. An older node would refuse it, or start the job regardless.

@@ -1419,7 +1419,7 @@ type Applied struct {
 	// No leader may leave the receipt of a caller's idempotency key under one of the transaction's own keys any more.
 	// Every leader also looks for a retry's receipt beside its anchor's versions.
 	ForwardsKeys bool `protobuf:"varint,182,opt,name=forwards_keys,json=forwardsKeys,proto3" json:"forwards_keys,omitempty"`
-	// Short-lived locks, which have no records of their own, and from 0.5.0 decisions too. From cluster version 4.
+	// Short-lived locks, which have no records of their own, and from 0.5.0 and 0.6.0 decisions too. From cluster version 4.
 	Locks         []*Lock     `protobuf:"bytes,280,rep,name=locks,proto3" json:"locks,omitempty"`
 	Decisions     []*Decision `protobuf:"bytes,281,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -3121,7 +3121,7 @@ func (x *WideResult) GetSum() *PageResult {
 type FindLeader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The ids of other ranges whose leaders the sender is waiting for: see Response.leads_another. It needs cluster version 6.
+	// The ids of other ranges whose leaders the sender is waiting for: see Response.leads_another. It needs cluster version 7.
 	Others        []uint64 `protobuf:"varint,2,rep,packed,name=others,proto3" json:"others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -46,7 +46,7 @@ type CountSlice struct {
 	OnlyWanted bool `protobuf:"varint,11,opt,name=only_wanted,json=onlyWanted,proto3" json:"only_wanted,omitempty"`
 	// The sender's routes for the sources, each as in LookupResult.packed. They are hints that spare the node its lookups.
 	Routes [][]byte `protobuf:"bytes,460,rep,name=routes,proto3" json:"routes,omitempty"`
-	// The node is to cache where every transaction wrote, and with cache_entries their entries too. These need cluster version 6.
+	// The node is to cache where every transaction wrote, and with cache_entries their entries too. These need cluster version 7.
 	Cache         bool `protobuf:"varint,14,opt,name=cache,proto3" json:"cache,omitempty"`
 	CacheEntries  bool `protobuf:"varint,15,opt,name=cache_entries,json=cacheEntries,proto3" json:"cache_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -320,7 +320,7 @@ func (x *SliceCount) GetNode() uint32 {
 }
 
 // UseCache asks a node's cache of censuses, which may lose anything at any time. An id is a hash of what it names, so an answer
-// is never out of date. The answer is a CacheResult. It needs cluster version 6.
+// is never out of date. The answer is a CacheResult. It needs cluster version 7.
 type UseCache struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The To of the rewind, and the timestamp of the round of its plan. What a round has cached stays and goes together.
@@ -501,7 +501,7 @@ type CountSlice_Source struct {
 	Spans   []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	Tally   bool                   `protobuf:"varint,2,opt,name=tally,proto3" json:"tally,omitempty"`
 	Remains bool                   `protobuf:"varint,3,opt,name=remains,proto3" json:"remains,omitempty"`
-	// The keys of these pages need not be read from the ranges, if their nodes still have them. It needs cluster version 6.
+	// The keys of these pages need not be read from the ranges, if their nodes still have them. It needs cluster version 7.
 	Cached        []*CountSlice_CachedPages `protobuf:"bytes,4,rep,name=cached,proto3" json:"cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -30,16 +30,21 @@ const (
 // and knownFile before it opens the store, so the higher of their formats is the whole folder's.
 const (
 	magic         = "ebb\x00"
-	formatVersion = 4
-	// sharedFormat is that of releases 0.4.0 and 0.5.0. A folder keeps it while its cluster is at version 5, so that its node can go back.
+	formatVersion = 5
+	// sharedFormat is that of releases 0.4.0 and 0.5.0, and of every identity.
 	sharedFormat = 3
 )
 
+// formatOf keeps a folder in the format of its cluster version's release, so that its node can go back until that version rises.
 func formatOf(m marshaler) byte {
-	if known, ok := m.(*pb.Known); ok && known.Policy.ClusterVersion() != pb.Version5 {
-		return formatVersion
+	known, ok := m.(*pb.Known)
+	switch {
+	case !ok || known.Policy.ClusterVersion() == pb.Version5:
+		return sharedFormat
+	case known.Policy.ClusterVersion() == pb.Version6:
+		return 4
 	}
-	return sharedFormat
+	return formatVersion
 }
 
 const remedy = "restore the whole folder, or empty it and start the node with --join, and it will be rebuilt"

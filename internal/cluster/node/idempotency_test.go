@@ -97,7 +97,7 @@ func TestKeyFromBeforeVersion6KeepsItsRule(t *testing.T) {
 		_, err := c.Txn(ctx, draw)
 		l.must(err)
 		l.upgrade(machines[2], nil)
-		l.atVersion(c, pb.Version6)
+		l.atVersion(c, uint32(pb.GateNewest))
 		l.driver.Sleep(10 * time.Second)
 
 		l.check(l.bill(c, 0, "invoice/1"), "the receipt of the draw was taken for the invoice's")

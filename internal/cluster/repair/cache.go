@@ -178,3 +178,6 @@ func (e *Env) expireCache(ctx context.Context) {
 		c.mu.Unlock()
 	}
 }
+
+// hasCaches reports whether every node has a cache.
+func (e *Env) hasCaches() bool { return e.Policy != nil && e.Policy().Allows(pb.GateCensusCaches) }

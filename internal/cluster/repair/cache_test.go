@@ -75,7 +75,7 @@ func slowUndo(s *store, undo Spec, helpers int) (*Plan, *fleet) {
 	for id := range uint32(1 + helpers) {
 		env := s.plan(0, pb.Rule_KEEP).env
 		env.Node, env.Router, env.SliceWrites, env.CensusWrites, env.SlowReading = id, member{f, id}, 2000, 10, 0
-		env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateAbridged)}} }
+		env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateCensusCaches)}} }
 		f.envs = append(f.envs, env)
 	}
 	return New(f.envs[0], undo), f

@@ -32,7 +32,7 @@ type caching struct {
 func cachePage(ctx context.Context, p *Plan, s *source, covered *pb.Span, page *pb.PageResult) address {
 	const keptShare = 8
 	r, census := p.round, page.Census
-	if r == nil || !p.abridged || s.spanDeletes || s.tally || len(census.GetWrites()) == 0 || len(census.Alone) > 0 {
+	if r == nil || !p.env.hasCaches() || s.spanDeletes || s.tally || len(census.GetWrites()) == 0 || len(census.Alone) > 0 {
 		return address{}
 	}
 	p.mu.Lock()

@@ -19,7 +19,7 @@ import (
 
 // worthCaching reports whether the slices of a round are, given how long its reading took. With no exception, none is looked up.
 func worthCaching(p *Plan, reading time.Duration) bool {
-	return p.Rule.GetUndoes() != 0 && p.abridged && reading >= p.env.SlowReading && p.firm.count() > 1
+	return p.Rule.GetUndoes() != 0 && p.env.hasCaches() && reading >= p.env.SlowReading && p.firm.count() > 1
 }
 
 // askCaches does the tasks whose slices are cached, as lookUp does the others. It returns those that it could not.

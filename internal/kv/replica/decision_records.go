@@ -9,7 +9,7 @@ import (
 // decisionRecords is a range's decisions, with their stored form.
 type decisionRecords struct {
 	table commit.Decisions
-	// carried are those that came in the applied record, where release 0.5.0 puts some, until that is next saved.
+	// carried are those that came in the applied record, where releases 0.5.0 and 0.6.0 put some, until that is next saved.
 	carried []*pb.Decision
 }
 

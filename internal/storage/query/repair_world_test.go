@@ -64,7 +64,7 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 	}
 	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
 	if l.IntN(6) > 0 {
-		l.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateAbridged)}} }
+		l.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateNewest)}} }
 	}
 	if l.coin() {
 		l.startIndexing()
