@@ -27,7 +27,7 @@ func (a *app) importInputs(paths []string) (files []bulk.File, pipe io.ReadClose
 			return nil, nil, usagef("%s is a pipe, which can be imported only by itself", fileName(path))
 		}
 		// There may be more files than a process can have open.
-		files = append(files, bulk.File{Name: fileName(path), Open: func() (io.ReaderAt, func(), error) {
+		files = append(files, bulk.File{Name: fileName(path), Partition: bulk.PartitionOf(path), Open: func() (io.ReaderAt, func(), error) {
 			if path == "-" {
 				return rest, func() {}, nil
 			}

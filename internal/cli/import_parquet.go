@@ -44,6 +44,9 @@ func convertParquet(ctx context.Context, a *app, files []bulk.File, opts *bulk.R
 	for i, f := range files {
 		raw, closeFile, err := f.Open()
 		if err == nil {
+			if len(f.Partition) > 0 && columnar.IsExport(raw, sizeOf(raw)) { // which has all its columns, wherever it is kept
+				files[i].Partition = nil
+			}
 			err = columnar.Decode(ctx, lines, raw, sizeOf(raw), opts.Documents == nil, &rows)
 			closeFile()
 		}

@@ -19,6 +19,8 @@ const mostSamples = 1 << 16
 // File is something to import that can be read more than once.
 type File struct {
 	Name string
+	// Partition is added to each row that is stored whole.
+	Partition Partition
 	// Open returns the contents, and a function that closes them. It may be called many times, also at once.
 	Open func() (io.ReaderAt, func(), error)
 }
@@ -58,6 +60,11 @@ func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 	each, first := make([]Contents, len(files)), &head{room: k.waveBytes}
 	seen := newRepeats(k.opts, files)
 	defer seen.close()
+	if k.opts.Documents != nil || k.opts.Format == Decoded {
+		if err := typePartitions(files, k.opts); err != nil {
+			return nil, err
+		}
+	}
 	if k.opts.Documents != nil { // the first file's rows give the types
 		if err := eachRow(files[:1], k.opts, func(Row) bool { return false }); err != nil {
 			return nil, err
@@ -123,6 +130,7 @@ func (h *head) add(row Row) (wantsMore bool) {
 func eachRow(files []File, opts ReadOptions, visit func(Row) bool) error {
 	more := true
 	for i := 0; more && i < len(files); i++ {
+		opts.partition = files[i].Partition
 		raw, closeFile, err := files[i].Open()
 		if err == nil {
 			err = readChunks(io.NewSectionReader(raw, 0, math.MaxInt64), opts, func(c *chunk) bool {
@@ -149,6 +157,7 @@ func (f File) blame(err error) error {
 
 // file fills in the parts and samples of one file.
 func (k checker) file(ctx context.Context, f File, out *Contents, first *head, unique func([]Row) error) error {
+	k.opts.partition = f.Partition
 	raw, closeFile, err := f.Open()
 	if err != nil {
 		return err

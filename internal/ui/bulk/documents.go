@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -36,6 +38,14 @@ func (d *Documents) State(column string, t CellType) {
 	d.stated[headerName(column)] = t
 }
 
+// statedType may be called on nil.
+func (d *Documents) statedType(column string) CellType {
+	if d == nil {
+		return ""
+	}
+	return d.stated[headerName(column)]
+}
+
 // null stands for a NULL among a record's cells. No text is equal to it, since it is not UTF-8.
 const null = "\xffNULL"
 
@@ -43,22 +53,32 @@ var errExportHasKeys = errors.New("it is an export, which has its keys already; 
 
 // documentColumns are the members that one table's rows become.
 type documentColumns struct {
-	key      *KeyTemplate
-	keyCells []int // the column of each field of the key
-	names    []string
-	prefixes [][]byte // each name as JSON, and a colon
-	types    []CellType
+	key *KeyTemplate
+	// keyCells has the column of each field of the key, or -1 for one of the partition. firstKeyCell is the first that is not.
+	keyCells     []int
+	firstKeyCell int
+	partition    Partition
+	names        []string
+	prefixes     [][]byte // each name as JSON, and a colon
+	types        []CellType
+	stated       []bool
 	// samples, while it is not nil, gathers each column's cells in place of making rows.
 	samples [][]string
 }
 
 // columnsOf returns nil unless a header has all the columns of the key.
-func (d *Documents) columnsOf(names, header []string) *documentColumns {
-	c := &documentColumns{key: d.Key}
+func (d *Documents) columnsOf(names, header []string, partition Partition) *documentColumns {
+	c := &documentColumns{key: d.Key, firstKeyCell: -1, partition: partition.without(header)}
 	for _, f := range d.Key.fields {
-		c.keyCells = append(c.keyCells, slices.Index(header, f.column))
+		i := slices.Index(header, f.column)
+		if i < 0 && c.partition.index(f.column) < 0 {
+			return nil
+		}
+		if c.keyCells = append(c.keyCells, i); c.firstKeyCell < 0 {
+			c.firstKeyCell = i
+		}
 	}
-	if slices.Contains(c.keyCells, -1) {
+	if c.firstKeyCell < 0 {
 		return nil
 	}
 	for _, name := range names {
@@ -79,10 +99,11 @@ func (d *Documents) chooseTypes(t *table, rows []byte, note func(string)) error 
 		return errNotUTF8
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.stated)) {
-		if !slices.Contains(t.header, name) {
+		if !slices.Contains(t.header, name) && c.partition.index(name) < 0 {
 			return fmt.Errorf("--type names %q, and there is no such column", name)
 		}
 	}
+	t.quotesText = t.format == CSV && t.text != nil && !hasBareText(t.text) && !hasBareText(rows)
 	c.samples = make([][]string, len(c.names))
 	_ = t.parse(new(chunk), rows, 1) // any fault is met again, and reported then
 	d.mu.Lock()
@@ -95,12 +116,12 @@ func (d *Documents) chooseTypes(t *table, rows []byte, note func(string)) error 
 		_, isStated := d.stated[name]
 		if _, known := d.found[name]; isStated {
 			d.found[name] = d.stated[name]
-		} else if !known {
+		} else if !known && name != "" {
 			if d.found[name] = typeOfColumn(c.samples[i]); d.found[name] != "" {
 				chosen = append(chosen, fmt.Sprintf("%s=%s", text.Value(c.names[i]), d.found[name]))
 			}
 		}
-		c.types = append(c.types, d.found[name])
+		c.types, c.stated = append(c.types, d.found[name]), append(c.stated, isStated)
 	}
 	if c.samples = nil; len(chosen) > 0 {
 		note("the first rows give these types, which --type changes: " + strings.Join(chosen, " "))
@@ -119,7 +140,12 @@ func (c *documentColumns) add(to *chunk, record []string, line int) error {
 	if c.samples != nil {
 		return nil
 	}
-	key, err := c.key.key(func(field int) string { return strings.TrimPrefix(record[c.keyCells[field]], null) })
+	key, err := c.key.key(func(field int) string {
+		if i := c.keyCells[field]; i >= 0 {
+			return strings.TrimPrefix(record[i], null)
+		}
+		return strings.TrimPrefix(c.partition[c.partition.index(c.key.fields[field].column)].cell, null)
+	})
 	if err != nil {
 		return err
 	}
@@ -129,13 +155,16 @@ func (c *documentColumns) add(to *chunk, record []string, line int) error {
 			continue
 		}
 		cell := record[i]
-		// A program that quotes every cell has no other way to write a null.
-		if value = append(value, c.prefixes[i]...); cell == null || cell == "" && c.types[i] != StringCells && c.types[i] != "" {
+		// A program that quotes every cell writes a null as empty text. Only the user can say that the column holds no text.
+		if value = append(value, c.prefixes[i]...); cell == null || cell == "" && c.stated[i] && c.types[i] != StringCells {
 			value = append(value, "null"...)
 		} else if value, err = c.types[i].appendValue(value, cell); err != nil {
 			return c.explain(i, cell, err)
 		}
 		value = append(value, ',')
+	}
+	for _, folder := range c.partition {
+		value = append(append(value, folder.member...), ',')
 	}
 	value[len(value)-1] = '}'
 	return to.add(Row{Key: key, Value: value, Line: line})
@@ -146,38 +175,50 @@ func (c *documentColumns) explain(i int, cell string, err error) error {
 	switch {
 	case !errors.Is(err, errMisfit):
 		return err
+	case cell == "":
+		return fmt.Errorf("%q has the type %s in the first rows, and here it is empty text; pass %s if that stands for null, or %s to store the column as text",
+			c.names[i], c.types[i], flag(c.types[i]), flag(StringCells))
 	case c.types[i] == "":
 		return fmt.Errorf("%q is null in the first rows, so %.40q may or may not be text; pass %s or %s", c.names[i], cell, flag(typeOf([]string{cell})), flag(StringCells))
 	}
 	return fmt.Errorf("%q has the type %s, and %.40q does not; correct it, or pass %s to store the column as text", c.names[i], c.types[i], cell, flag(StringCells))
 }
 
-// markNulls puts null for each empty cell, but for those that were written in quotes.
-func markNulls(record []string, quoted func(cell int) bool) {
+// notText matches quoted cells, and the words and exponents that R writes without quotes.
+var notText = regexp.MustCompile(`"[^"]*"|\b(?:NA|NaN|Inf|TRUE|FALSE)\b|\de[-+]\d`)
+
+func hasBareText(lines []byte) bool {
+	return bytes.ContainsFunc(notText.ReplaceAll(lines, nil), unicode.IsLetter)
+}
+
+// markNulls puts null for each empty cell that was written without quotes. Among quoted text, so it does for R's bare NA.
+func (t *table) markNulls(record []string, quoted func(cell int) bool) {
 	for i, cell := range record {
-		if cell == "" && !quoted(i) {
+		if (cell == "" || cell == "NA" && t.quotesText) && !quoted(i) {
 			record[i] = null
 		}
 	}
 }
 
 // fromObject makes a row of a JSON object, which keeps its bytes unless it has several lines.
-func (d *Documents) fromObject(object []byte) (row Row, err error) {
+func (d *Documents) fromObject(object []byte, partition Partition) (row Row, err error) {
 	value := jsontext.Value(bytes.Clone(object))
 	if bytes.ContainsRune(value, '\n') || !value.IsValid() {
 		if err := value.Compact(jsontext.AllowDuplicateNames(false), jsontext.AllowInvalidUTF8(false)); err != nil {
 			return row, err
 		}
 	}
-	row.Value = value
-	row.Key, err = d.keyOf(value)
+	row.Value = partition.addTo(value)
+	row.Key, err = d.keyOf(row.Value, partition)
 	return row, err
 }
 
 // keyOf is given a valid object.
-func (d *Documents) keyOf(object []byte) (_ []byte, err error) {
-	if len(d.stated) > 0 {
-		return nil, errors.New("JSON and Parquet have their own types; leave out --type")
+func (d *Documents) keyOf(object []byte, partition Partition) (_ []byte, err error) {
+	for name := range d.stated {
+		if partition.index(name) < 0 {
+			return nil, errors.New("JSON and Parquet have their own types; leave out --type")
+		}
 	}
 	cells := make([]string, len(d.Key.fields))
 	document.Split(object, func(quoted, member []byte) {

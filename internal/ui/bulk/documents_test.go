@@ -27,9 +27,9 @@ func TestRowsBecomeDocuments(t *testing.T) {
 		"i/b/010", `{"Tenant":"b","n":10,"total":null,"zip":"99999","paid":false,"note":"","lines":{"x":"\\"}}`,
 	}
 	for file, opts := range map[string]ReadOptions{
-		"Tenant,n,total,zip,paid,note,lines\na,7,12345678901234567890.10,01234,t,,[1]\nb,10,,99999,f,\"\",\"{\"\"x\"\":\"\"\\\\\"\"}\"\n":                                      {},
-		"\ufeffTenant;n;total;zip;paid;note;lines;\r\na;7;12345678901234567890.10;01234;TRUE;;[1];\r\n;;;;;;;\r\nb;10;\"\";99999;FALSE;\"\";\"{\"\"x\"\":\"\"\\\\\"\"}\";\r\n": {},
-		"a\t7\t12345678901234567890.10\t01234\tt\t\\N\t[1]\nb\t10\t\\N\t99999\tf\t\t{\"x\":\"\\\\\\\\\"}\n":                                                                    {Format: Copy, Columns: strings.Fields("Tenant n total zip paid note lines")},
+		"Tenant,n,total,zip,paid,note,lines\na,7,12345678901234567890.10,01234,t,,[1]\nb,10,,99999,f,\"\",\"{\"\"x\"\":\"\"\\\\\"\"}\"\n":                                  {},
+		"\ufeffTenant;n;total;zip;paid;note;lines;\r\na;7;12345678901234567890.10;01234;TRUE;;[1];\r\n;;;;;;;\r\nb;10;;99999;FALSE;\"\";\"{\"\"x\"\":\"\"\\\\\"\"}\";\r\n": {},
+		"a\t7\t12345678901234567890.10\t01234\tt\t\\N\t[1]\nb\t10\t\\N\t99999\tf\t\t{\"x\":\"\\\\\\\\\"}\n":                                                                {Format: Copy, Columns: strings.Fields("Tenant n total zip paid note lines")},
 		want[1] + "\n" + want[3] + "\n":                                         {Format: JSONLines},
 		"[\n" + strings.ReplaceAll(want[1]+","+want[3], `,"`, ",\n \"") + "\n]": {},
 	} {

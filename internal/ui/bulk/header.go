@@ -112,10 +112,10 @@ func newTable(names []string, delimiter rune, opts ReadOptions) *table {
 		t.value = findColumn(t.header, opts.ValueColumn)
 	}
 	if opts.Documents != nil {
-		if t.documents = opts.Documents.columnsOf(names, t.header); t.documents == nil {
+		if t.documents = opts.Documents.columnsOf(names, t.header, opts.partition); t.documents == nil {
 			return nil
 		}
-		t.key, t.value = column{text: t.documents.keyCells[0], binary: -1}, column{text: len(names) - 1, binary: -1}
+		t.key, t.value = column{text: t.documents.firstKeyCell, binary: -1}, column{text: len(names) - 1, binary: -1}
 	}
 	if t.key.last() < 0 || t.value.last() < 0 && !opts.KeysOnly {
 		return nil
@@ -233,6 +233,8 @@ func (t *table) checkHeader(opts ReadOptions) error {
 		switch first := slices.Index(t.header, name); {
 		case first < i && t.uses(first) && name != "":
 			return fmt.Errorf("two columns are named %q", name)
+		case name == "" && i == 0 && t.documents != nil:
+			opts.Note("leaving out the first column, which has no name, as where pandas and R number the rows")
 		case name != "" && name != "at" && !t.uses(i) && !opts.KeysOnly:
 			opts.Note(fmt.Sprintf("leaving out the column %.80q", name))
 		}

@@ -64,7 +64,8 @@ type ReadOptions struct {
 	KeysOnly               bool         // the file is a list of keys, and any values are passed over
 	Note                   func(string) // told of anything in the file that is left out; may be nil
 	// isRow, if set, tells a row from a title by the text of its line.
-	isRow func(line []byte) bool
+	isRow     func(line []byte) bool
+	partition Partition
 }
 
 func (o ReadOptions) quiet() ReadOptions {
@@ -162,7 +163,7 @@ func open(r io.Reader, opts ReadOptions, total *audit) (iter.Seq2[*chunk, error]
 	total.empty = string(head) == NoRows
 	switch guess := opts.Format == "" && opts.Columns == nil; {
 	case opts.Format == Decoded:
-		return chunks(in, decodedSyntax{opts.Documents}, 1, limit), nil
+		return chunks(in, decodedSyntax{opts.Documents, opts.partition}, 1, limit), nil
 	case opts.Format == JSONLines || len(first) == 0 && !opts.mayBeList() && opts.Format != List ||
 		(guess || opts.Format == Copy && opts.Columns == nil) && bytes.HasPrefix(first, []byte("{")):
 		return chunks(in, newJSONSyntax(opts, head, errDoubledInLines), 1, limit), nil

@@ -17,6 +17,7 @@ type jsonSyntax struct {
 	key, value string
 	keysOnly   bool
 	documents  *Documents
+	partition  Partition
 	// copied says that each line has COPY's escapes. ifCopied, if set, is the error for a row that may have them.
 	copied   bool
 	ifCopied error
@@ -27,7 +28,7 @@ func newJSONSyntax(opts ReadOptions, head []byte, ifCopied error) jsonSyntax {
 	if opts.Format != "" || opts.KeysOnly || bytes.Contains(head, []byte(`{"`+sealName+`"`)) || bytes.Contains(head, []byte(`{"`+sealMember+`"`)) {
 		ifCopied = nil
 	}
-	return jsonSyntax{opts.KeyColumn, opts.ValueColumn, opts.KeysOnly, opts.Documents, opts.Format == Copy, ifCopied}
+	return jsonSyntax{opts.KeyColumn, opts.ValueColumn, opts.KeysOnly, opts.Documents, opts.partition, opts.Format == Copy, ifCopied}
 }
 
 func (jsonSyntax) cut(text []byte) int { return wholeLines(text) }
@@ -99,7 +100,7 @@ func (p *jsonParser) parseLine(line []byte, number int) error {
 
 func (p *jsonParser) members(line []byte) (row Row, mark []byte, err error) {
 	if p.documents != nil {
-		row, err = p.documents.fromObject(line)
+		row, err = p.documents.fromObject(line, p.partition)
 		return row, nil, err
 	}
 	p.buf = *bytes.NewBuffer(line) // the decoder parses a bytes.Buffer in place

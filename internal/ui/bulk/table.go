@@ -29,6 +29,8 @@ type table struct {
 	// crlf says that its rows end in CRLF, and mayBeUnended that the last one need not end at all.
 	crlf, mayBeUnended bool
 	formatIsNamed      bool // by the user
+	// quotesText says that the header and the first rows have all their text in quotes, as from R.
+	quotesText bool
 
 	// The header's line number, its text, and the text above it. The texts are valid until the file is read further.
 	line        int
@@ -83,7 +85,7 @@ func (t *table) parseLine(c *chunk, line []byte, number int) error {
 		return err
 	}
 	if t.documents != nil && t.format != Copy {
-		markNulls(record, func(int) bool { return false })
+		t.markNulls(record, func(int) bool { return false })
 	}
 	return t.parseRecord(c, record, number)
 }
@@ -106,7 +108,7 @@ func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 			restoreReturns(record, raw)
 		}
 		if t.documents != nil {
-			markNulls(record, func(cell int) bool {
+			t.markNulls(record, func(cell int) bool {
 				line, column := records.FieldPos(cell)
 				for ; atLine < line; atLine++ {
 					lineStart += bytes.IndexByte(text[lineStart:], '\n') + 1
@@ -145,7 +147,10 @@ func (t *table) parseRecord(c *chunk, record []string, line int) (err error) {
 		return errors.New("this repeats the header, as where two files were joined; give each file by itself, or if it is data give the columns other names")
 	}
 	for i, cell := range record {
-		if cell != "" && cell != null && (i > 0 || t.documents != nil) && (i >= len(t.header) || t.header[i] == "") || i >= len(t.header) && t.format != CSV {
+		if i == 0 && t.header[0] == "" && t.documents != nil && cell != null && strings.Trim(cell, "0123456789") != "" {
+			return fmt.Errorf("the first column has no name, and %.40q is not a row's number; name it in the header", cell)
+		}
+		if cell != "" && cell != null && i > 0 && (i >= len(t.header) || t.header[i] == "") || i >= len(t.header) && t.format != CSV {
 			return fmt.Errorf("field %d has no name in the header; a value with %q in it needs CSV, and double quotes", i+1, t.delimiter)
 		}
 	}

@@ -41,9 +41,9 @@ func formatterOf(f parquet.Field) (formatter, error) {
 		return timeOfDayFormatter(inUnit(t.Unit)), nil
 	case *format.TimestampType:
 		if t.IsAdjustedToUTC {
-			return timeFormatter(time.RFC3339Nano, inUnit(t.Unit)), nil
+			return timeFormatter(timestampLayout+"Z", inUnit(t.Unit)), nil
 		}
-		return timeFormatter("2006-01-02T15:04:05.999999999", inUnit(t.Unit)), nil
+		return timeFormatter(timestampLayout, inUnit(t.Unit)), nil
 	case *format.IntType:
 		if !t.IsSigned {
 			return appendUnsigned, nil
@@ -52,10 +52,14 @@ func formatterOf(f parquet.Field) (formatter, error) {
 	default:
 		return nil, fmt.Errorf("has the type %s, which JSON lacks; cast it to text", f.Type())
 	}
-	if kind := f.Type().Kind(); kind == parquet.Int96 || kind == parquet.FixedLenByteArray {
+	switch f.Type().Kind() {
+	case parquet.Int96:
+		return appendInt96, nil
+	case parquet.FixedLenByteArray:
 		return nil, fmt.Errorf("has the type %s, which JSON lacks; cast it to text", f.Type())
+	default:
+		return appendPlain, nil
 	}
-	return appendPlain, nil
 }
 
 func appendPlain(dst []byte, v parquet.Value) ([]byte, error) {
@@ -150,42 +154,4 @@ func appendScaled(dst []byte, n int64, places int) []byte {
 		dst = slices.Insert(dst, len(dst)-places, '.')
 	}
 	return dst
-}
-
-func inUnit(unit format.TimeUnit) func(int64) time.Time {
-	switch unit.Value.(type) {
-	case *format.MilliSeconds:
-		return time.UnixMilli
-	case *format.MicroSeconds:
-		return time.UnixMicro
-	default:
-		return func(n int64) time.Time { return time.Unix(0, n) }
-	}
-}
-
-// timeOfDayFormatter keeps 24:00:00, which SQL has for the end of a day.
-func timeOfDayFormatter(timeOf func(int64) time.Time) formatter {
-	const day = 24 * time.Hour
-	withinDay := timeFormatter("15:04:05.999999999", timeOf)
-	return func(dst []byte, v parquet.Value) ([]byte, error) {
-		switch elapsed := timeOf(signed(v)).Sub(timeOf(0)); {
-		case elapsed < 0 || elapsed > day:
-			return nil, errors.New("is not a time of day")
-		case elapsed == day:
-			return append(dst, `"24:00:00"`...), nil
-		}
-		return withinDay(dst, v)
-	}
-}
-
-func timeFormatter(layout string, timeOf func(int64) time.Time) formatter {
-	return func(dst []byte, v parquet.Value) ([]byte, error) {
-		n := signed(v)
-		t := timeOf(n).UTC()
-		// In nanoseconds, the numbers that stand for infinity would fall in the years 1677 and 2262.
-		if n == math.MaxInt64 || n <= -math.MaxInt64 || t.Year() < 0 || t.Year() > 9999 {
-			return nil, errors.New("is infinite, or outside the years 0 to 9999; cast it to text")
-		}
-		return append(t.AppendFormat(append(dst, '"'), layout), '"'), nil
-	}
 }

@@ -129,9 +129,9 @@ func TestTimesAtTheirLimits(t *testing.T) {
 		cell   int64
 		want   string // or nothing, if it is refused
 	}{
-		{timeOfDay, 0, `"00:00:00"`},
-		{timeOfDay, day - 1, `"23:59:59.999999"`},
-		{timeOfDay, day, `"24:00:00"`},
+		{timeOfDay, 0, `"00:00:00.000000000"`},
+		{timeOfDay, day - 1, `"23:59:59.999999000"`},
+		{timeOfDay, day, `"24:00:00.000000000"`},
 		{timeOfDay, day + 1, ""},
 		{timeOfDay, -1, ""},
 		{timestamp, math.MaxInt64 - 1, `"2262-04-11T23:47:16.854775806Z"`},
@@ -155,8 +155,8 @@ func TestFileOfDuckDB(t *testing.T) {
 		t.Fatal(err)
 	}
 	const want = `{"id":1,"small":-0.05,"medium":1234567890.12,"large":-12345678901234567890.1234,"f":0.1,"unsigned":18446744073709551615,"s":"é\"","nothing":null,` +
-		`"paid":true,"lines":{"a":[1.50]},"u":"2548a16f-0f3b-46cc-a26f-0618874fe0f4","due":"1969-12-31","t":"12:01:02.5",` +
-		`"wall":"2027-01-10T14:02:00.25","instant":"2027-01-10T13:02:00Z"}` + "\n"
+		`"paid":true,"lines":{"a":[1.50]},"u":"2548a16f-0f3b-46cc-a26f-0618874fe0f4","due":"1969-12-31","t":"12:01:02.500000000",` +
+		`"wall":"2027-01-10T14:02:00.250000000","instant":"2027-01-10T13:02:00.000000000Z"}` + "\n"
 	if got, err := decode(t, file, false); err != nil || got != want {
 		t.Errorf("got %s%v", got, err)
 	}

@@ -111,6 +111,17 @@ func (e *exporter) begin(first []client.Row) error {
 			return &MisfitError{row.Key, err}
 		}
 	}
+	// One number's places may leave a decimal no room for another's whole digits.
+	for _, row := range first {
+		_ = eachField(row.Value, func(name, value []byte) error { // the loop above has met any error
+			if c := &e.columns[e.place[string(name)]]; c.Type.kind == decimal && value[0] != 'n' {
+				if _, fits := c.Type.value(value); !fits {
+					c.Type = Type{kind: json}
+				}
+			}
+			return nil
+		})
+	}
 	for _, c := range e.stated {
 		*column(c.Name) = c
 	}

@@ -3,13 +3,15 @@ package columnar
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/format"
 )
 
-// Parquet's pages have checksums and its footer has none, so a flipped bit there could rename a column or move a decimal point.
-// An export therefore lists its columns again, among the footer's metadata.
+// Parquet's footer has no checksum, so a flipped bit there could rename a column or move a decimal point.
+// Every footer says most things twice, so the copies are compared. An export also lists its columns and their types among the metadata.
 
 const (
 	writerName  = "ebb"
@@ -25,10 +27,36 @@ func footerOptions(columns []Column) []parquet.WriterOption {
 	return []parquet.WriterOption{parquet.CreatedBy(writerName, "1", ""), parquet.KeyValueMetadata(columnsName, list.String())}
 }
 
+func isExport(f *parquet.File) bool { return strings.HasPrefix(f.Metadata().CreatedBy, writerName+" ") }
+
+// checkCopies compares each column's name and type with those in every row group, and a decimal's places with those that are given for older readers.
+func checkCopies(f *parquet.File) error {
+	for _, c := range f.Root().Columns() {
+		for _, g := range f.Metadata().RowGroups {
+			if !c.Leaf() { // which is refused later
+				continue
+			}
+			chunk, physical := g.Columns[c.Index()].MetaData, c.Type().PhysicalType()
+			if len(chunk.PathInSchema) > 0 && !slices.Equal(chunk.PathInSchema, c.Path()) {
+				return fmt.Errorf("it calls one column both %q and %q", c.Name(), strings.Join(chunk.PathInSchema, "."))
+			}
+			if physical != nil && *physical != chunk.Type {
+				return fmt.Errorf("it gives the column %q the types %s and %s", c.Name(), physical, chunk.Type)
+			}
+		}
+	}
+	for _, e := range f.Metadata().Schema {
+		if t, ok := e.LogicalType.Value.(*format.DecimalType); ok && e.Scale.Valid && e.Scale.V != t.Scale {
+			return fmt.Errorf("it gives the column %q both %d and %d decimal places", e.Name, t.Scale, e.Scale.V)
+		}
+	}
+	return nil
+}
+
 // checkColumns passes any file that is not an export.
 func checkColumns(f *parquet.File) error {
 	list, listed := f.Lookup(columnsName)
-	if !listed || !strings.HasPrefix(f.Metadata().CreatedBy, writerName+" ") {
+	if !listed || !isExport(f) {
 		return nil
 	}
 	var columns []Column

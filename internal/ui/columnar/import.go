@@ -25,19 +25,22 @@ func IsParquet(file io.ReaderAt) bool {
 	return err == nil && bulk.StartsAsParquet(head[:])
 }
 
+// IsExport reports whether Ebb wrote a Parquet file.
+func IsExport(file io.ReaderAt, size int64) bool {
+	f, err := open(file, size)
+	return err == nil && isExport(f)
+}
+
 // Decode writes a file's rows in the format bulk.Decoded, adding to count as it goes. Line N is row N.
 // With keyed, the file must have a KeyColumn, which gives the keys.
 func Decode(ctx context.Context, w io.Writer, file io.ReaderAt, size int64, keyed bool, count *atomic.Int64) (err error) {
 	defer catchDamage(&err)
-	f, err := parquet.OpenFile(file, size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true), parquet.ReadBufferSize(64<<10))
-	if err == nil {
-		err = checkColumns(f)
-	}
+	f, err := open(file, size)
 	if err != nil {
-		return damaged(err)
+		return err
 	}
 	d, err := newDecoder(f.Schema(), keyed)
-	if err = cmp.Or(err, checkDeltas(f.Metadata())); err != nil {
+	if err != nil {
 		return &bulk.InputError{Err: err}
 	}
 	for lines, err := range inorder.Map(batches(f), d.lines) {

@@ -7,3 +7,5 @@ copy (
 ) to 'duckdb.parquet';
 copy (select unnest([-1, 2147483646, -1]) n, null::int as "nothing") to 'narrow_deltas.parquet' (parquet_version v2, dictionary_size_limit 0);
 copy (select unnest([-1, 2147483647, -1, 5]) n) to 'wide_deltas.parquet' (parquet_version v2, dictionary_size_limit 0);
+copy (select unnest([4000000000, 4000000001])::uinteger n) to 'high_deltas.parquet' (parquet_version v2, dictionary_size_limit 0);
+copy (select 7 id, 12.50::decimal(4,2) total) to 'total.parquet';
