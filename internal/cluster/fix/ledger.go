@@ -69,6 +69,9 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 	if err := p.persist(ctx, func(ctx context.Context, _ int) error { return p.source.next(ctx, nil) }); err != nil {
 		return nil, err
 	}
+	if err := p.checkFields(ctx); err != nil {
+		return nil, err
+	}
 	across := &solver{table: &l.table, account: &l.counts}
 	var misguessed []uint64
 	take := func(work *pb.FixWork, result *pb.FixResult) error {
