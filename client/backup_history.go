@@ -138,7 +138,7 @@ type Deletion struct {
 const mostDeletions = 100
 
 // Activity is Client.Activity, with the backups for the time that they hold. It needs all of From, To and Width, and ignores MaxTags.
-// It also returns the backups' transactions that deleted most keys, the largest first.
+// It also returns the backups' 100 transactions that deleted most keys, the largest first.
 func (h *BackupHistory) Activity(ctx context.Context, spans []Span, opts ActivityOptions) (Activity, []Deletion, error) {
 	set, err := wireSpans(spans)
 	q := &pb.ActivityQuery{From: int64(opts.From), Width: opts.Width.Microseconds()}
@@ -146,7 +146,7 @@ func (h *BackupHistory) Activity(ctx context.Context, spans []Span, opts Activit
 		return Activity{}, nil, cmp.Or[error](err, errorf(ErrInvalid, "a chart of the backups must start before it ends, and have at most %d buckets", mostBuckets))
 	}
 	a := Activity{From: opts.From, To: opts.To, Width: opts.Width, Buckets: int((int64(opts.To-opts.From) + q.Width - 1) / q.Width)}
-	byID := map[TransactionID]Deletion{}
+	byID := deletions{}
 	a, err = chart(func(yield func(*pb.PageResult, error) bool) {
 		upTo := opts.To
 		if !h.OtherCluster && upTo > h.To { // first, since the window moves on
@@ -156,19 +156,15 @@ func (h *BackupHistory) Activity(ctx context.Context, spans []Span, opts Activit
 		}
 		w := &backupWalk{BackupHistory: h, spans: set, after: q.From, upTo: int64(upTo)}
 		for found, err := range w.search(ctx, &pb.SearchBackup{Query: &pb.SearchBackup_Activity{Activity: q}}) {
-			for _, d := range found.GetDeletions() {
-				by := versionOf(d.By.CloneVT())
-				byID[by.Transaction] = Deletion{by, byID[by.Transaction].Keys + d.Keys}
-			}
-			if !yield(found.GetPage(), err) {
+			if byID.add(found); !yield(found.GetPage(), err) {
 				return
 			}
 		}
 	}, a, opts.Tags, nil)
-	deletions := slices.SortedFunc(maps.Values(byID), func(x, y Deletion) int {
+	largest := slices.SortedFunc(maps.Values(byID), func(x, y Deletion) int {
 		return cmp.Or(cmp.Compare(y.Keys, x.Keys), cmp.Compare(y.At, x.At), cmp.Compare(x.Transaction.name, y.Transaction.name))
 	})
-	return a, deletions[:min(len(deletions), mostDeletions)], err
+	return a, largest[:min(len(largest), mostDeletions)], err
 }
 
 const mostBuckets = 100_000
@@ -208,12 +204,9 @@ func (h *BackupHistory) countLive(ctx context.Context, spans []Span, q *pb.Activ
 // Written returns the keys and spans that some transactions wrote. It reads the backups of their time for all keys.
 // The error is ErrLimit if they wrote too many to list.
 func (h *BackupHistory) Written(ctx context.Context, ids ...TransactionID) ([]Span, error) {
-	q, w := new(pb.FootprintQuery), &backupWalk{BackupHistory: h, spans: []*pb.Span{keys.All()}}
-	for _, id := range ids {
-		q.Transactions, w.after, w.upTo = append(q.Transactions, id.name), min(cmp.Or(w.after, int64(id.at-1)), int64(id.at-1)), max(w.upTo, int64(id.at))
-	}
+	w := &backupWalk{BackupHistory: h, spans: []*pb.Span{keys.All()}}
 	var written []*pb.Span
-	for found, err := range w.search(ctx, &pb.SearchBackup{Query: &pb.SearchBackup_Footprint{Footprint: q}}) {
+	for found, err := range w.search(ctx, &pb.SearchBackup{Query: &pb.SearchBackup_Footprint{Footprint: w.over(ids)}}) {
 		if err != nil {
 			return nil, err
 		} else if found.GetPage().GetMore() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
 // Break is a write that broke a row, or else a transaction whose amounts did not cancel in a group.
@@ -87,4 +88,50 @@ func (cs Checks) Breaks(ctx context.Context, name string, opts BreakOptions) ite
 			yield(Break{}, err)
 		}
 	}
+}
+
+// Narrow returns a plan that chooses, of the transactions that the given one does, only those that Breaks lists for a check.
+// It puts their ids in Filter.List, so the repair takes back none that the check judges later. If none is left, the error is ErrNotFound.
+func (cs Checks) Narrow(ctx context.Context, name string, plan RewindPlan) (RewindPlan, error) {
+	if plan.Undo != 0 || plan.Filter.ByID() {
+		return RewindPlan{}, errorf(ErrInvalid, "a check's breaks cannot be chosen in an undo, or among named transactions")
+	}
+	opts := BreakOptions{From: plan.To, Until: plan.Filter.Until, Tag: plan.Filter.onlyTag()}
+	var ids []TransactionID
+	for b, err := range cs.Breaks(ctx, name, opts) {
+		if err != nil {
+			return RewindPlan{}, err
+		} else if !plan.Filter.Matches(b.Tag, b.User, b.At) {
+			continue
+		}
+		id, err := b.id()
+		if err != nil {
+			return RewindPlan{}, err
+		} else if len(ids) > 0 && ids[len(ids)-1] == id {
+			continue
+		} else if ids = append(ids, id); len(ids) > MaxListedTransactions {
+			break
+		}
+	}
+	if len(ids) == 0 {
+		return RewindPlan{}, errorf(ErrNotFound, "none of those writes has broken the check %q since it was last cleared", name)
+	}
+	list, err := NewTransactionList(ids)
+	if plan.Filter.List = list; err != nil { // the given plan would take back too much
+		plan = RewindPlan{}
+	}
+	return plan, err
+}
+
+// id returns what a repair must choose to take the break back.
+func (b Break) id() (TransactionID, error) {
+	switch {
+	case pb.RewindOfTag(b.Tag) != 0:
+		return TransactionID{}, errorf(ErrInvalid, "rewind %d broke the check, and only its undo can take that back; choose the other writers by their tags", pb.RewindOfTag(b.Tag))
+	case b.Transaction.Given():
+		return b.Transaction, nil
+	case len(b.Key) == 0:
+		return TransactionID{}, errorf(ErrInvalid, "a batch of unrelated writes with the tag %q moved a sum, and the check cannot tell which of them did; choose them by their tag and keys", b.Tag)
+	}
+	return transactionID(b.commit.At, chain.Alone(chain.TxnOf(b.commit.At, b.commit.Client, b.commit.Sequence), b.Key)), nil
 }

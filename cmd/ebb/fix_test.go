@@ -83,7 +83,7 @@ func TestRewindThatKeepsDamageOffersTheRevert(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run(`ebb put a '{"to":"x"}'; ebb put a '{"to":""}' --tag v2; ebb put a '{"to":"","paid":true}' --tag pay; ebb put b '{}'; ebb put b '{"to":""}' --tag v2`)
-	offered := s.run("ebb rewind --all --only-tag v2 --yes").says("loses no later write").suggested("ebb fix --all")
+	offered := s.run("ebb rewind --all --only-tag v2 --yes").says("revert only those fields").suggested("ebb fix --all")
 	s.run("%s --yes >/dev/null; ebb get a; ebb get b", strings.TrimSuffix(offered, " --dry-run")).prints(`{"to":"x","paid":true}` + "\n{}\n")
 }
 
@@ -144,7 +144,7 @@ func TestMistakenFixesChangeNothing(t *testing.T) {
 		"--all --set a==1":                                       {2, "FIELD=EXPRESSION"},
 		"--all --set a=1 --where false":                          {3, "no row matches"},
 		"--all --only-tag migrat --revert":                       {3, "ebb activity"},
-		"--all --only-tag migrate-17 --revert --field street":    {3, "ebb diff"},
+		"--all --only-tag migrate-17 --revert --field street":    {3, `a field named "street"`},
 		"--all --only-tag migrate-17 --revert --field ''":        {2, "empty"},
 		"--all --only-tag migrate-17 --revert --dependents undo": {2, "keep"},
 		"--apply missing.jsonl":                                  {2, "neither a file nor"},

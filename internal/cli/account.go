@@ -10,22 +10,39 @@ import (
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
-// spelledSpans is the most spans that a printed command spells out. For more it has the word SPANS.
-const spelledSpans = 20
+// spelledSpans is the most spans that a printed command spells out, which a shell still takes.
+const spelledSpans = 500
+
+// unspelled stands for more spans than that.
+const unspelled = "SPANS"
+
+// namedSpans returns the flags that name some spans. If the running command has read them from files, those are its own.
+func (a *app) namedSpans(spans []client.Span) []string {
+	switch listed := a.listed; {
+	case listed.flags != nil && view.Covers(spans, listed.spans) && view.Covers(listed.spans, spans):
+		return listed.flags
+	case len(spans) > spelledSpans:
+		return []string{unspelled}
+	}
+	return spanArgs(spans)
+}
+
+// dryRunOf returns the command that previews a repair. One that cannot run as it stands says so first.
+func (a *app) dryRunOf(args []string) string {
+	command := a.command(append(args, "--dry-run")...)
+	if slices.Contains(args[:min(3, len(args))], unspelled) {
+		return "with --spans-from and a file of its keys in place of " + unspelled + ": " + command
+	}
+	return command
+}
 
 // planArgs returns the arguments of the command that runs a plan.
 func (a repairCommands) planArgs(plan client.RewindPlan) []string {
 	var args []string
-	switch {
-	case plan.Undo != 0:
+	if plan.Undo != 0 {
 		args = []string{"undo", strconv.FormatUint(plan.Undo, 10)}
-	case len(plan.Spans) > spelledSpans:
-		args = []string{"rewind", "SPANS"}
-	default:
-		args = append([]string{"rewind"}, spanArgs(plan.Spans)...)
-	}
-	if plan.Undo == 0 {
-		args = append(args, filterArgs(plan.Filter)...)
+	} else {
+		args = slices.Concat([]string{"rewind"}, a.namedSpans(plan.Spans), filterArgs(plan.Filter))
 	}
 	if plan.Filter.List != nil { // a file may have changed, and an expression would choose others in wider spans or a longer time
 		args = append(args, "--transaction-list", plan.Filter.List.String())
@@ -33,7 +50,7 @@ func (a repairCommands) planArgs(plan client.RewindPlan) []string {
 	if plan.IgnoreAlwaysLeave {
 		args = append(args, "--ignore-always-leave")
 	}
-	if plan.Undo == 0 && !plan.Filter.Transaction.Given() {
+	if plan.Undo == 0 && plan.To != 0 && !plan.Filter.Transaction.Given() {
 		args = append(args, "--to", plan.To.String())
 	}
 	for _, span := range plan.Leave {
@@ -58,8 +75,8 @@ func (a repairCommands) planArgs(plan client.RewindPlan) []string {
 	return args
 }
 
-func (a repairCommands) previewCommand(plan client.RewindPlan) string {
-	return a.command(append(a.planArgs(plan), "--dry-run")...)
+func (a repairCommands) previewCommand(plan client.RewindPlan, flags ...string) string {
+	return a.dryRunOf(append(a.planArgs(plan), flags...))
 }
 
 // refusedCommand is previewCommand for a plan that was refused, perhaps for its limit on discards.
@@ -68,7 +85,7 @@ func (a repairCommands) refusedCommand(plan client.RewindPlan) string {
 	if plan.MaxDiscards != nil && plan.Undo == 0 {
 		args = append(args, "--max-discards", strconv.FormatUint(*plan.MaxDiscards, 10))
 	}
-	return a.command(append(args, "--dry-run")...)
+	return a.dryRunOf(args)
 }
 
 func (a repairCommands) printAlternatives(alternatives []view.Alternative) {

@@ -3,8 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -19,11 +17,7 @@ import (
 
 // This file is what history and activity do with --backup.
 
-const (
-	shownDeletions = 5
-	// One writer's deletions within this time of its largest are taken for one script's.
-	scriptTime = time.Minute
-)
+const shownDeletions = 5
 
 func addBackupFlag(cmd *cobra.Command, url *string) {
 	cmd.Flags().StringVar(url, "backup", "", "also look into the backups at this `URL`, and print the restore that repairs it; this needs the admin right")
@@ -103,108 +97,6 @@ func (s backupSearch) history(ctx context.Context, key []byte, opts client.Histo
 	return nil
 }
 
-// noteNeighbours says if a deletion may be one of several that a script made.
-func (s backupSearch) noteNeighbours(ctx context.Context, deletion client.Version) {
-	searching, progress := s.showingProgress(ctx, "Looking for its writer's other deletions")
-	around := client.ActivityOptions{From: max(deletion.At.Add(-scriptTime), s.From), To: min(deletion.At.Add(scriptTime), s.To), Width: 2 * scriptTime}
-	_, all, _ := s.Activity(searching, []client.Span{client.All()}, around) // it is only advice
-	progress.stop()
-	others := slices.DeleteFunc(scriptOf(all, deletion), func(v client.Version) bool { return v.Transaction == deletion.Transaction })
-	if len(others) > 0 {
-		s.notef("Its writer made %s within a minute. To list and restore them together:\n  %s", text.Count(len(others), "more large deletion"),
-			s.command("activity", "--backup", s.url, "--from", around.From.String(), "--to", around.To.String()))
-	}
-}
-
-// scriptOf returns the deletions of several keys that one's writer made at about the same time.
-func scriptOf(all []client.Deletion, one client.Version) (script []client.Version) {
-	for _, d := range all {
-		if d.Transaction == one.Transaction || d.Keys > 1 && d.Tag == one.Tag && d.User == one.User && d.At.Time().Sub(one.At.Time()).Abs() <= scriptTime {
-			script = append(script, d.Version)
-		}
-	}
-	return script
-}
-
-// repairOf returns the command that takes back some transactions in all their keys, or failing that in some spans, with a sentence before it.
-func (s backupSearch) repairOf(ctx context.Context, spans []client.Span, damage ...client.Version) string {
-	ids := result.Each(damage, func(v client.Version) client.TransactionID { return v.Transaction })
-	byTime := func(a, b client.Version) int { return cmp.Compare(a.At, b.At) }
-	first, last := slices.MinFunc(damage, byTime), slices.MaxFunc(damage, byTime)
-	if s.inWindow(ctx, first.At-1) {
-		plan := client.RewindPlan{Spans: []client.Span{client.All()}}.Only(first.Transaction)
-		if len(damage) > 1 || !first.Transaction.Given() {
-			plan = client.RewindPlan{Spans: spans, To: first.At - 1, Filter: view.OnlyTag(first.Tag)}
-			plan.Filter.Until = last.At
-		}
-		return "The cluster still has that history, so a rewind can take it back:\n  " + s.repairs().previewCommand(plan)
-	}
-	if first.At <= s.From {
-		return fmt.Sprintf("Nothing can restore what came before it, since the backups reach back only to %s.", s.describe(s.From))
-	}
-	const keeps = ", and keep what has been written since:\n  "
-	if !first.Transaction.Given() {
-		return "To restore these keys" + keeps + s.restoreCommand(spans, first.At, last.At)
-	}
-	searching, progress := s.showingProgress(ctx, "Finding what else it wrote")
-	written, err := s.Written(searching, ids...)
-	if progress.stop(); err == nil && len(written) > spelledSpans {
-		err = fmt.Errorf("it wrote %s and spans, from %s to %s", text.Count(len(written), "key"), view.Span(written[0]), view.Span(written[len(written)-1]))
-	}
-	if err != nil || len(written) == 0 {
-		if slices.ContainsFunc(spans, client.Span.IsAll) {
-			spans = nil
-		}
-		return fmt.Sprintf("Name all the damaged keys yourself, since %v.\nTo restore them", cmp.Or(err, errors.New("no backup lists what it wrote"))) + keeps + s.restoreCommand(spans, first.At, last.At)
-	}
-	return "To restore all that it wrote or deleted" + keeps + s.restoreCommand(written, first.At, last.At) + s.oneByOne(ctx, written, slices.SortedFunc(slices.Values(damage), byTime))
-}
-
-// oneByOne warns if others wrote to some deletions' keys between the first and the last, and gives the restores that keep those writes.
-func (s backupSearch) oneByOne(ctx context.Context, spans []client.Span, damage []client.Version) string {
-	if len(damage) == 1 {
-		return ""
-	}
-	searching, progress := s.showingProgress(ctx, "Counting what others wrote meanwhile")
-	defer progress.stop()
-	meanwhile, deletions, err := s.Activity(searching, spans, client.ActivityOptions{From: damage[0].At - 1, To: damage[len(damage)-1].At, Width: 2 * scriptTime})
-	var others uint64
-	for _, tag := range meanwhile.Tags {
-		others += tag.Total
-	}
-	for _, d := range deletions {
-		if slices.ContainsFunc(damage, func(v client.Version) bool { return v.Transaction == d.Transaction }) {
-			others -= d.Keys
-		}
-	}
-	if err != nil {
-		return fmt.Sprintf("\nThat LOSES whatever else was written to those keys between the deletions, which could not be counted: %v", err)
-	} else if others == 0 {
-		return ""
-	}
-	words := fmt.Sprintf("\nThat LOSES %s to those keys between the deletions. To keep those, freeze the keys, and restore each deletion by itself:", text.Count(others, "other write"))
-	for _, d := range slices.Backward(damage) {
-		written, _ := s.Written(searching, d.Transaction) // without them the command has the word SPANS
-		words += "\n  " + s.restoreCommand(written, d.At, d.At)
-	}
-	return words
-}
-
-func (s backupSearch) inWindow(ctx context.Context, at client.Timestamp) bool {
-	policy, err := s.client.Policy(ctx)
-	now := client.TimestampOf(s.clock())
-	return err == nil && !s.OtherCluster && (at >= now.Add(-policy.Retention) && at >= policy.Horizon)
-}
-
-// restoreCommand previews the repair of damage that was done from first to last. With no spans, it has the word SPANS.
-func (s backupSearch) restoreCommand(spans []client.Span, first, last client.Timestamp) string {
-	named := spanArgs(spans)
-	if len(spans) == 0 || len(spans) > spelledSpans {
-		named = []string{"SPANS"}
-	}
-	return s.command(slices.Concat([]string{"restore", s.url}, named, []string{"--at", (first - 1).String(), "--until", last.String(), "--raise-counters", "--dry-run"})...)
-}
-
 func (s backupSearch) activity(ctx context.Context, spans []client.Span, f *activityFlags) error {
 	from, badFrom := s.fixedInstant(ctx, f.from)
 	to, badTo := s.fixedInstant(ctx, f.to)
@@ -237,7 +129,7 @@ func (s backupSearch) activity(ctx context.Context, spans []client.Span, f *acti
 	if len(newest) > 0 && (len(deletions) == 0 || newest[0].FirstWrite < deletions[0].At || newest[0].Total > deletions[0].Keys) {
 		s.printNewest(ctx, spans, newest[0])
 	}
-	s.printDeletions(ctx, spans, deletions)
+	s.printDeletions(ctx, spans, chart, deletions)
 	return nil
 }
 
@@ -253,7 +145,7 @@ func (s backupSearch) printNewest(ctx context.Context, spans []client.Span, tag 
 	}
 }
 
-func (s backupSearch) printDeletions(ctx context.Context, spans []client.Span, deletions []client.Deletion) {
+func (s backupSearch) printDeletions(ctx context.Context, spans []client.Span, chart client.Activity, deletions []client.Deletion) {
 	if len(deletions) == 0 {
 		return
 	}
@@ -263,11 +155,5 @@ func (s backupSearch) printDeletions(ctx context.Context, spans []client.Span, d
 		t.row(text.Number(d.Keys), s.showTime(d.At), d.At, view.Writer(d.Tag, d.User))
 	}
 	t.flush()
-	damage := scriptOf(deletions, deletions[0].Version)
-	what := "the largest"
-	if len(damage) > 1 {
-		what += fmt.Sprintf(", with its writer's %s within a minute", text.Count(len(damage)-1, "other"))
-	}
-	s.printf("\nIf the damage is %s (for another, narrow the keys or the time):", what)
-	s.printf("%s", s.repairOf(ctx, spans, damage...))
+	s.adviseOnDeletion(ctx, spans, chart, deletions[0].Version)
 }

@@ -111,16 +111,30 @@ func (a checkCommands) printRepairs(ctx context.Context, c client.Check) {
 	a.printf("")
 	breakers := view.Breakers(c)
 	for _, w := range breakers[:min(len(breakers), shownRepairs)] {
-		switch plan := w.Choice(); {
-		case view.RepairOfWriter(w) != 0:
-			a.printf("To preview an undo of %s:\n  %s", w.Tag, a.command("undo", fmt.Sprint(view.RepairOfWriter(w)), "--dry-run"))
-		case c.Require == "":
-			a.printf("To preview taking back what %s has written since its first break:\n  %s", view.Tag(w.Tag), a.repairs().previewCommand(plan))
-		default:
-			a.repairs().offerFixes(view.FixesOfBreaks(ctx, a.client, c, w))
+		if id := view.RepairOfWriter(w); id != 0 {
+			a.printf("To preview an undo of %s:\n  %s", w.Tag, a.command("undo", fmt.Sprint(id), "--dry-run"))
+			continue
+		}
+		for _, repair := range view.RepairsOfBreaks(ctx, a.client, c, w) {
+			a.offerRepair(c, repair)
 		}
 	}
+	if more := len(breakers) - shownRepairs; more > 0 {
+		a.printf("Those leave the breaks of %s. Repair each in the same way, with its own tag.", text.Count(more, "more writer"))
+	}
 	a.printf("Once it is repaired, end the alert:\n  %s", a.commandOn(c.Name, "check", "clear"))
+}
+
+func (a checkCommands) offerRepair(c client.Check, repair view.CheckRepair) {
+	var only []string
+	if repair.OnlyBreaks {
+		only = []string{"--breaks-of", c.Name}
+	}
+	if repair.Rewind {
+		a.printf("%s:\n  %s", repair.Why, a.repairs().previewCommand(repair.Plan.Choice(), only...))
+	} else {
+		a.repairs().offerFix(repair.FixAlternative, only...)
+	}
 }
 
 func (a checkCommands) breaksCommand() *cobra.Command {

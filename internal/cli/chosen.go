@@ -16,7 +16,7 @@ import (
 type chosenFlags struct {
 	files        []string
 	stored       *client.TransactionList
-	where        string
+	check, where string
 	skipUnjudged bool
 	// input describes the files, unless its flags are taken by a file of keys.
 	input      bulk.ReadOptions
@@ -30,8 +30,9 @@ func (f *chosenFlags) add(cmd *cobra.Command) {
 		f.stored = new(client.TransactionList)
 		return f.stored.UnmarshalText([]byte(name))
 	})
+	cmd.Flags().StringVar(&f.check, "breaks-of", "", "only the transactions that have broken the check with this `name`")
 	addWhere(cmd, &f.where, &f.skipUnjudged, "transactions with a write", overChanges)
-	cmd.MarkFlagsMutuallyExclusive("transaction-list", "transactions-from")
+	cmd.MarkFlagsMutuallyExclusive("transaction-list", "transactions-from", "breaks-of")
 	cmd.MarkFlagsMutuallyExclusive("only-transaction", "transactions-from")
 }
 
@@ -45,12 +46,16 @@ func (f *chosenFlags) describe(s *spanFlags) {
 	}
 }
 
-func (f *chosenFlags) given() bool { return len(f.files) > 0 || f.stored != nil || f.where != "" }
+func (f *chosenFlags) byID() bool { return len(f.files) > 0 || f.stored != nil || f.check != "" }
+
+func (f *chosenFlags) given() bool { return f.byID() || f.where != "" }
 
 // choose narrows a plan that is otherwise complete. unseen says that nobody will see its preview before it commits.
 func (a repairCommands) choose(ctx context.Context, plan *client.RewindPlan, f *chosenFlags, unseen bool) (err error) {
 	if plan.Filter.List = f.stored; len(f.files) > 0 {
 		plan.Filter.List, err = a.readTransactions(f)
+	} else if f.check != "" {
+		err = a.chooseBreaks(ctx, plan, f.check)
 	}
 	if err != nil || f.where == "" {
 		return err
@@ -64,6 +69,15 @@ func (a repairCommands) choose(ctx context.Context, plan *client.RewindPlan, f *
 	}
 	if *plan = narrowed; err == nil {
 		a.notef("--where matches %s so far. Any that commit later will stay, and be reported.", text.Count(plan.Filter.List.Len(), "transaction"))
+	}
+	return err
+}
+
+func (a repairCommands) chooseBreaks(ctx context.Context, plan *client.RewindPlan, check string) (err error) {
+	progress := a.busy("Listing the breaks")
+	*plan, err = client.ChecksOf(a.client).Narrow(ctx, check, *plan)
+	if progress.stop(); err == nil {
+		a.notef("The check has found %s so far. Any that it finds later will stay.", text.Count(plan.Filter.List.Len(), "such transaction"))
 	}
 	return err
 }

@@ -104,7 +104,7 @@ func (f *fixFlags) check(given func(flag string) bool) error {
 		return ""
 	}
 	sets, filtered := len(f.assignments) > 0, !f.filter.writers().Empty() || f.filter.until.given()
-	byID := f.only.Given() || len(f.chosen.files) > 0 || f.chosen.stored != nil
+	byID := f.only.Given() || f.chosen.byID()
 	switch ofRevert := firstOf("field", "additive", "dependents"); {
 	case f.revert && sets:
 		return usagef("a fix either reverts or sets fields; run one for each")

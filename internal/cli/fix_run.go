@@ -59,22 +59,27 @@ func (a repairCommands) explainNoFix(err error, plan client.FixPlan) error {
 	if !errors.Is(err, client.ErrNotFound) || plan.Filter.Empty() || len(plan.Spans) > spelledSpans {
 		return err
 	}
-	return fmt.Errorf("%w\nNo fix was started. You chose %s. To see who has written: %s",
-		err, view.Chosen(plan.Filter, a.describe), a.command(append([]string{"activity"}, spanArgs(plan.Spans)...)...))
+	what, look := "who has written", append([]string{"activity"}, a.namedSpans(plan.Spans)...)
+	if r := plan.Revert; r != nil && len(r.Fields) > 0 {
+		what, look = "what they changed", append(a.fixArgs(withAllFields(plan)), "--dry-run")
+	}
+	return fmt.Errorf("%w\nNo fix was started. You chose %s. To see %s: %s", err, view.Chosen(plan.Filter, a.describe), what, a.command(look...))
 }
 
-// nothingMatches returns an error for a preview that has found nothing at all, as when a field's name is mistyped.
+func withAllFields(plan client.FixPlan) client.FixPlan {
+	plan.Revert = &client.Revert{Cut: true}
+	return plan
+}
+
+// nothingMatches returns an error for a preview that has found nothing at all.
 func (a repairCommands) nothingMatches(p *client.FixPreview) error {
-	switch r := p.Plan.Revert; {
+	switch {
 	case p.Account.Fixed+p.Account.Kept+p.Account.Unchanged > 0:
 		return nil
 	case p.Plan.Restore != nil:
 		return a.nothingToRestore(p)
-	case r == nil:
+	case p.Plan.Revert == nil:
 		return exitf(exitNotFound, "no row matches, so there is nothing to fix")
-	case len(r.Fields) > 0:
-		return exitf(exitNotFound, "no chosen write that is in force has changed those top-level fields, so there is nothing to fix\nTo see which have changed: %s",
-			a.command(append(append([]string{"diff"}, spanArgs(p.Plan.Spans[:min(len(p.Plan.Spans), spelledSpans)])...), "--from", p.Plan.To.String(), "--summary")...))
 	}
 	return exitf(exitNotFound, "no chosen write that is in force has changed anything, so there is nothing to fix")
 }
@@ -195,9 +200,16 @@ func (a repairCommands) printFixAdvice(ctx context.Context, p *client.FixPreview
 // offerFixes prints the commands that preview some fixes.
 func (a repairCommands) offerFixes(all []view.FixAlternative) {
 	for _, alt := range all {
-		if a.printf("%s:\n  %s", alt.Why, a.command(append(a.fixArgs(alt.Plan), "--dry-run")...)); alt.Plan.Set != nil {
-			a.printf("%s See `ebb help fix`.", view.Spread)
-		}
+		a.offerFix(alt)
+	}
+}
+
+func (a repairCommands) offerFix(alt view.FixAlternative, flags ...string) {
+	command := a.dryRunOf(append(a.fixArgs(alt.Plan), flags...))
+	if alt.Plan.Set == nil {
+		a.printf("%s:\n  %s", alt.Why, command)
+	} else {
+		a.printf("%s. Only you can fill in the words in capitals:\n  %s\n%s See `ebb help fix`.", alt.Why, command, view.Spread)
 	}
 }
 

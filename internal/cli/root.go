@@ -53,6 +53,7 @@ type app struct {
 
 	changed   bool // see done
 	usedStdin bool
+	listed    listedSpans
 }
 
 type registration struct {

@@ -2,10 +2,12 @@ package cli
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/ui/bulk"
@@ -90,7 +92,44 @@ func (a *app) spans(s *spanFlags) ([]client.Span, error) {
 	if len(spans) == 0 {
 		return nil, usagef("the file names no keys")
 	}
+	if files := slices.Concat(s.keysFrom, s.spansFrom); len(files) > 0 && !slices.ContainsFunc(files, cannotBeReadAgain) {
+		a.listed = listedSpans{spans, s.flags(a.quoted)}
+	}
 	return spans, nil
+}
+
+// listedSpans are spans that a command has read from files, and the flags with which another can read them again.
+type listedSpans struct {
+	spans []client.Span
+	flags []string
+}
+
+func cannotBeReadAgain(path string) bool {
+	info, err := os.Stat(path)
+	return path == "-" || err != nil || !info.Mode().IsRegular()
+}
+
+// flags returns those that were given.
+func (s *spanFlags) flags(quoted bool) (args []string) {
+	own := new(cobra.Command)
+	new(spanFlags).add(own)
+	s.cmd.Flags().Visit(func(f *pflag.Flag) {
+		switch values, repeatable := f.Value.(pflag.SliceValue); {
+		case own.Flags().Lookup(f.Name) == nil:
+		case f.Name == "delimiter": // its flag keeps no value
+			args = append(args, "--delimiter", string(s.input.Delimiter))
+		case repeatable:
+			for _, value := range values.GetSlice() {
+				args = append(args, "--"+f.Name, value)
+			}
+		default:
+			args = append(args, "--"+f.Name+"="+f.Value.String())
+		}
+	})
+	if quoted {
+		args = append(args, "--quoted")
+	}
+	return args
 }
 
 // parseSpans reads the values of a flag that names spans of one kind.

@@ -228,6 +228,8 @@ type SearchBackup struct {
 	//	*SearchBackup_History
 	//	*SearchBackup_Activity
 	//	*SearchBackup_Footprint
+	//	*SearchBackup_Deletions
+	//	*SearchBackup_Others
 	Query         isSearchBackup_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -318,6 +320,24 @@ func (x *SearchBackup) GetFootprint() *FootprintQuery {
 	return nil
 }
 
+func (x *SearchBackup) GetDeletions() *DeletionsQuery {
+	if x != nil {
+		if x, ok := x.Query.(*SearchBackup_Deletions); ok {
+			return x.Deletions
+		}
+	}
+	return nil
+}
+
+func (x *SearchBackup) GetOthers() *FootprintQuery {
+	if x != nil {
+		if x, ok := x.Query.(*SearchBackup_Others); ok {
+			return x.Others
+		}
+	}
+	return nil
+}
+
 type isSearchBackup_Query interface {
 	isSearchBackup_Query()
 }
@@ -335,11 +355,77 @@ type SearchBackup_Footprint struct {
 	Footprint *FootprintQuery `protobuf:"bytes,6,opt,name=footprint,proto3,oneof"`
 }
 
+type SearchBackup_Deletions struct {
+	// These two need cluster version 7. The second counts, in PageResult.count, the versions of all other transactions.
+	Deletions *DeletionsQuery `protobuf:"bytes,3300,opt,name=deletions,proto3,oneof"`
+}
+
+type SearchBackup_Others struct {
+	Others *FootprintQuery `protobuf:"bytes,3301,opt,name=others,proto3,oneof"`
+}
+
 func (*SearchBackup_History) isSearchBackup_Query() {}
 
 func (*SearchBackup_Activity) isSearchBackup_Query() {}
 
 func (*SearchBackup_Footprint) isSearchBackup_Query() {}
+
+func (*SearchBackup_Deletions) isSearchBackup_Query() {}
+
+func (*SearchBackup_Others) isSearchBackup_Query() {}
+
+// DeletionsQuery asks for every transaction with which one writer deleted keys. With PageResult.more, they cannot all be listed.
+type DeletionsQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tag           string                 `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeletionsQuery) Reset() {
+	*x = DeletionsQuery{}
+	mi := &file_backup_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionsQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionsQuery) ProtoMessage() {}
+
+func (x *DeletionsQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionsQuery.ProtoReflect.Descriptor instead.
+func (*DeletionsQuery) Descriptor() ([]byte, []int) {
+	return file_backup_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeletionsQuery) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *DeletionsQuery) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
 
 // FootprintQuery asks which keys some transactions wrote.
 type FootprintQuery struct {
@@ -352,7 +438,7 @@ type FootprintQuery struct {
 
 func (x *FootprintQuery) Reset() {
 	*x = FootprintQuery{}
-	mi := &file_backup_history_proto_msgTypes[4]
+	mi := &file_backup_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +450,7 @@ func (x *FootprintQuery) String() string {
 func (*FootprintQuery) ProtoMessage() {}
 
 func (x *FootprintQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_history_proto_msgTypes[4]
+	mi := &file_backup_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +463,7 @@ func (x *FootprintQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FootprintQuery.ProtoReflect.Descriptor instead.
 func (*FootprintQuery) Descriptor() ([]byte, []int) {
-	return file_backup_history_proto_rawDescGZIP(), []int{4}
+	return file_backup_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FootprintQuery) GetTransactions() []uint64 {
@@ -392,7 +478,7 @@ type BackupFindings struct {
 	// The versions of a history, or the buckets of an activity. With more, the history goes on below its last version.
 	// Its erased are the keys that this cluster or the backup's has erased.
 	Page *PageResult `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	// For an activity: the transactions that deleted most keys, the largest first.
+	// For an activity: the transactions that deleted most keys, the largest first. For a DeletionsQuery: all of them.
 	Deletions []*BackupDeletion `protobuf:"bytes,2,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	// For a footprint. With PageResult.more, there were too many to list.
 	Written       []*Span `protobuf:"bytes,3,rep,name=written,proto3" json:"written,omitempty"`
@@ -402,7 +488,7 @@ type BackupFindings struct {
 
 func (x *BackupFindings) Reset() {
 	*x = BackupFindings{}
-	mi := &file_backup_history_proto_msgTypes[5]
+	mi := &file_backup_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +500,7 @@ func (x *BackupFindings) String() string {
 func (*BackupFindings) ProtoMessage() {}
 
 func (x *BackupFindings) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_history_proto_msgTypes[5]
+	mi := &file_backup_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +513,7 @@ func (x *BackupFindings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupFindings.ProtoReflect.Descriptor instead.
 func (*BackupFindings) Descriptor() ([]byte, []int) {
-	return file_backup_history_proto_rawDescGZIP(), []int{5}
+	return file_backup_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupFindings) GetPage() *PageResult {
@@ -462,7 +548,7 @@ type BackupDeletion struct {
 
 func (x *BackupDeletion) Reset() {
 	*x = BackupDeletion{}
-	mi := &file_backup_history_proto_msgTypes[6]
+	mi := &file_backup_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +560,7 @@ func (x *BackupDeletion) String() string {
 func (*BackupDeletion) ProtoMessage() {}
 
 func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_history_proto_msgTypes[6]
+	mi := &file_backup_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +573,7 @@ func (x *BackupDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupDeletion.ProtoReflect.Descriptor instead.
 func (*BackupDeletion) Descriptor() ([]byte, []int) {
-	return file_backup_history_proto_rawDescGZIP(), []int{6}
+	return file_backup_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupDeletion) GetBy() *Version {
@@ -523,15 +609,20 @@ const file_backup_history_proto_rawDesc = "" +
 	"BackupPart\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.ebb.v1.BackupFileR\x04file\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x13\n" +
-	"\x05up_to\x18\x03 \x01(\x03R\x04upTo\"\x96\x02\n" +
+	"\x05up_to\x18\x03 \x01(\x03R\x04upTo\"\x82\x03\n" +
 	"\fSearchBackup\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12(\n" +
 	"\x05parts\x18\x03 \x03(\v2\x12.ebb.v1.BackupPartR\x05parts\x120\n" +
 	"\ahistory\x18\x04 \x01(\v2\x14.ebb.v1.HistoryQueryH\x00R\ahistory\x123\n" +
 	"\bactivity\x18\x05 \x01(\v2\x15.ebb.v1.ActivityQueryH\x00R\bactivity\x126\n" +
-	"\tfootprint\x18\x06 \x01(\v2\x16.ebb.v1.FootprintQueryH\x00R\tfootprintB\a\n" +
-	"\x05query\"4\n" +
+	"\tfootprint\x18\x06 \x01(\v2\x16.ebb.v1.FootprintQueryH\x00R\tfootprint\x127\n" +
+	"\tdeletions\x18\xe4\x19 \x01(\v2\x16.ebb.v1.DeletionsQueryH\x00R\tdeletions\x121\n" +
+	"\x06others\x18\xe5\x19 \x01(\v2\x16.ebb.v1.FootprintQueryH\x00R\x06othersB\a\n" +
+	"\x05query\"6\n" +
+	"\x0eDeletionsQuery\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"4\n" +
 	"\x0eFootprintQuery\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\x06R\ftransactions\"\x96\x01\n" +
 	"\x0eBackupFindings\x12&\n" +
@@ -554,40 +645,43 @@ func file_backup_history_proto_rawDescGZIP() []byte {
 	return file_backup_history_proto_rawDescData
 }
 
-var file_backup_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_backup_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_backup_history_proto_goTypes = []any{
 	(*ListBackupFiles)(nil), // 0: ebb.v1.ListBackupFiles
 	(*BackupParts)(nil),     // 1: ebb.v1.BackupParts
 	(*BackupPart)(nil),      // 2: ebb.v1.BackupPart
 	(*SearchBackup)(nil),    // 3: ebb.v1.SearchBackup
-	(*FootprintQuery)(nil),  // 4: ebb.v1.FootprintQuery
-	(*BackupFindings)(nil),  // 5: ebb.v1.BackupFindings
-	(*BackupDeletion)(nil),  // 6: ebb.v1.BackupDeletion
-	(*Span)(nil),            // 7: ebb.v1.Span
-	(*BackupFile)(nil),      // 8: ebb.v1.BackupFile
-	(*HistoryQuery)(nil),    // 9: ebb.v1.HistoryQuery
-	(*ActivityQuery)(nil),   // 10: ebb.v1.ActivityQuery
-	(*PageResult)(nil),      // 11: ebb.v1.PageResult
-	(*Version)(nil),         // 12: ebb.v1.Version
+	(*DeletionsQuery)(nil),  // 4: ebb.v1.DeletionsQuery
+	(*FootprintQuery)(nil),  // 5: ebb.v1.FootprintQuery
+	(*BackupFindings)(nil),  // 6: ebb.v1.BackupFindings
+	(*BackupDeletion)(nil),  // 7: ebb.v1.BackupDeletion
+	(*Span)(nil),            // 8: ebb.v1.Span
+	(*BackupFile)(nil),      // 9: ebb.v1.BackupFile
+	(*HistoryQuery)(nil),    // 10: ebb.v1.HistoryQuery
+	(*ActivityQuery)(nil),   // 11: ebb.v1.ActivityQuery
+	(*PageResult)(nil),      // 12: ebb.v1.PageResult
+	(*Version)(nil),         // 13: ebb.v1.Version
 }
 var file_backup_history_proto_depIdxs = []int32{
-	7,  // 0: ebb.v1.ListBackupFiles.spans:type_name -> ebb.v1.Span
+	8,  // 0: ebb.v1.ListBackupFiles.spans:type_name -> ebb.v1.Span
 	2,  // 1: ebb.v1.BackupParts.parts:type_name -> ebb.v1.BackupPart
-	8,  // 2: ebb.v1.BackupPart.file:type_name -> ebb.v1.BackupFile
-	7,  // 3: ebb.v1.SearchBackup.spans:type_name -> ebb.v1.Span
+	9,  // 2: ebb.v1.BackupPart.file:type_name -> ebb.v1.BackupFile
+	8,  // 3: ebb.v1.SearchBackup.spans:type_name -> ebb.v1.Span
 	2,  // 4: ebb.v1.SearchBackup.parts:type_name -> ebb.v1.BackupPart
-	9,  // 5: ebb.v1.SearchBackup.history:type_name -> ebb.v1.HistoryQuery
-	10, // 6: ebb.v1.SearchBackup.activity:type_name -> ebb.v1.ActivityQuery
-	4,  // 7: ebb.v1.SearchBackup.footprint:type_name -> ebb.v1.FootprintQuery
-	11, // 8: ebb.v1.BackupFindings.page:type_name -> ebb.v1.PageResult
-	6,  // 9: ebb.v1.BackupFindings.deletions:type_name -> ebb.v1.BackupDeletion
-	7,  // 10: ebb.v1.BackupFindings.written:type_name -> ebb.v1.Span
-	12, // 11: ebb.v1.BackupDeletion.by:type_name -> ebb.v1.Version
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 5: ebb.v1.SearchBackup.history:type_name -> ebb.v1.HistoryQuery
+	11, // 6: ebb.v1.SearchBackup.activity:type_name -> ebb.v1.ActivityQuery
+	5,  // 7: ebb.v1.SearchBackup.footprint:type_name -> ebb.v1.FootprintQuery
+	4,  // 8: ebb.v1.SearchBackup.deletions:type_name -> ebb.v1.DeletionsQuery
+	5,  // 9: ebb.v1.SearchBackup.others:type_name -> ebb.v1.FootprintQuery
+	12, // 10: ebb.v1.BackupFindings.page:type_name -> ebb.v1.PageResult
+	7,  // 11: ebb.v1.BackupFindings.deletions:type_name -> ebb.v1.BackupDeletion
+	8,  // 12: ebb.v1.BackupFindings.written:type_name -> ebb.v1.Span
+	13, // 13: ebb.v1.BackupDeletion.by:type_name -> ebb.v1.Version
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_backup_history_proto_init() }
@@ -602,6 +696,8 @@ func file_backup_history_proto_init() {
 		(*SearchBackup_History)(nil),
 		(*SearchBackup_Activity)(nil),
 		(*SearchBackup_Footprint)(nil),
+		(*SearchBackup_Deletions)(nil),
+		(*SearchBackup_Others)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -609,7 +705,7 @@ func file_backup_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_history_proto_rawDesc), len(file_backup_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,6 +95,37 @@ func (m *SearchBackup) decode(data []byte, borrow bool) error {
 				m.Query = v
 			}
 			d.check(orNew(&v.Footprint).decode(d.delimited(), borrow))
+		case 3300:
+			v, ok := m.Query.(*SearchBackup_Deletions)
+			if !ok {
+				v = new(SearchBackup_Deletions)
+				m.Query = v
+			}
+			d.check(orNew(&v.Deletions).decode(d.delimited(), borrow))
+		case 3301:
+			v, ok := m.Query.(*SearchBackup_Others)
+			if !ok {
+				v = new(SearchBackup_Others)
+				m.Query = v
+			}
+			d.check(orNew(&v.Others).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *DeletionsQuery) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *DeletionsQuery) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *DeletionsQuery) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Tag = d.string()
+		case 2:
+			m.User = d.string()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -51,6 +51,8 @@ const (
 	GateIfNewest Gate = Version7
 	// GatePinGrants is for PinRecord.granted. An older node could not read such a record.
 	GatePinGrants Gate = Version7
+	// GateScriptSearch is for SearchBackup.deletions and others. It would refuse them.
+	GateScriptSearch Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

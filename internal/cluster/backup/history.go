@@ -17,7 +17,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
-// A search goes through the versions that some files have of some spans, and one of three finders makes its answer of them.
+// A search goes through the versions that some files have of some spans, and a finder makes its answer of them.
 
 const (
 	// chartBytes bounds the buckets of one answer.
@@ -51,8 +51,12 @@ func (j *Jobs) Search(ctx context.Context, req *pb.SearchBackup) (*pb.BackupFind
 	case req.GetActivity() != nil:
 		s.finder = &activityFinder{ActivityQuery: req.GetActivity(), deletions: map[uint64]*pb.BackupDeletion{}}
 	case req.GetFootprint() != nil:
-		s.footprint = &footprintFinder{transactions: req.GetFootprint().Transactions}
+		s.footprint = &footprintFinder{transactionSet: transactionsOf(req.GetFootprint())}
 		s.finder = s.footprint
+	case req.GetDeletions() != nil:
+		s.finder = &deletionsFinder{DeletionsQuery: req.GetDeletions(), found: map[uint64]*pb.BackupDeletion{}}
+	case req.GetOthers() != nil:
+		s.finder = &othersFinder{transactionSet: transactionsOf(req.GetOthers())}
 	default:
 		s.finder = &historyFinder{room: j.pageRoom()}
 	}
@@ -207,13 +211,9 @@ func (a *activityFinder) answer(out *pb.BackupFindings) {
 
 // footprintFinder gathers the keys and spans that some transactions wrote. A file has a span delete before the versions that it made.
 type footprintFinder struct {
-	transactions []uint64
+	transactionSet
 	// written is a set, and latest has yet to join it.
 	written, latest []*pb.Span
-}
-
-func (f *footprintFinder) chooses(v *pb.KeyVersion) bool {
-	return v != nil && slices.Contains(f.transactions, transactionOf(v))
 }
 
 func (f *footprintFinder) add(spans ...*pb.Span) {

@@ -1,14 +1,16 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
+	"strconv"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/ui/view"
 )
 
-// A check's page lists so many of its breaks, and about so many fixes.
+// A check's page lists so many of its breaks, and about so many repairs.
 const shownBreaks, shownRepairs = 50, 6
 
 type checkCard struct {
@@ -36,10 +38,8 @@ type breaker struct {
 
 func (v *visit) breaker(c client.Check, w client.CheckWriter) breaker {
 	b := breaker{CheckWriter: w, Check: c.Name, Page: v.Link("checks").With("name", text.Value(c.Name)), Since: v.moment(w.First), Until: v.moment(w.Last), Held: v.moment(w.FrozenAt)}
-	if b.Repair = planLink(w.Choice()); view.RepairOfWriter(w) != 0 {
+	if b.Repair = b.Page; view.RepairOfWriter(w) != 0 { // any other repair is worked out on the check's page
 		b.Repair = v.Link(fmt.Sprint("rewinds/", view.RepairOfWriter(w)))
-	} else if c.Require != "" && v.Param("name") == "" { // which fix loses least is worked out there
-		b.Repair = b.Page
 	}
 	return b
 }
@@ -86,17 +86,55 @@ func (v *visit) checkCard(c client.Check) checkCard {
 	return card
 }
 
-// repairsOf returns the fixes for the first writers that broke a check of rows, and has their buttons lead to the likeliest.
+// repairsOf returns the repairs for a few of the writers that broke a check, and has their buttons lead to the likeliest.
 func (v *visit) repairsOf(c client.Check, card *checkCard) (all []alternative) {
+	from, _ := strconv.Atoi(v.Param("writer")) // without one, it starts with the first
 	for i, w := range c.Writers {
-		if c.Require != "" && w.Breaks > 0 && view.RepairOfWriter(w) == 0 && len(all) < shownRepairs {
-			fixes := fixAlternatives(view.FixesOfBreaks(v.ctx, v.db, c, w))
-			if all = append(all, fixes...); len(fixes) > 0 {
-				card.Writers[i].Repair = fixes[0].Link
-			}
+		if w.Breaks == 0 || view.RepairOfWriter(w) != 0 {
+			continue
+		} else if i < from || len(all) >= shownRepairs {
+			card.Writers[i].Repair = card.Breaks.With("writer", strconv.Itoa(i))
+			continue
 		}
+		first := len(all)
+		for _, repair := range view.RepairsOfBreaks(v.ctx, v.db, c, w) {
+			all = append(all, alternative{repair.Why, repairLink(c, repair)})
+		}
+		card.Writers[i].Repair = all[first].Link
 	}
 	return all
+}
+
+func repairLink(c client.Check, repair view.CheckRepair) link {
+	preview := fixLink(repair.Plan)
+	if repair.Rewind {
+		preview = planLink(repair.Plan.Choice())
+	}
+	if repair.OnlyBreaks {
+		return preview.To("checks/repair").With("name", text.Value(c.Name))
+	}
+	return preview
+}
+
+// chooseBreaks leads to the preview of a repair of just the transactions with which some writers broke a check.
+func (v *visit) chooseBreaks() error {
+	name, badName := v.bytes("name")
+	plan, err := v.choice()
+	if err = cmp.Or(badName, err); err == nil {
+		plan, err = client.ChecksOf(v.db).Narrow(v.ctx, string(name), plan)
+	}
+	if err == nil {
+		err = v.db.StoreTransactionList(v.ctx, plan.Filter.List, plan.Spans)
+	}
+	if err != nil {
+		return err
+	}
+	preview := planLink(plan)
+	if v.Param("how") != "" {
+		preview = preview.To("fix").With("how", "revert")
+	}
+	v.redirect(preview)
+	return nil
 }
 
 type breakRow struct {

@@ -102,6 +102,7 @@ func Routes(connect Connect) []Route {
 		{"POST /console/indexes", c.handler(page{"refusal", "Add an index", "data", (*visit).addIndex})},
 		{"POST /console/indexes/drop", c.handler(page{"refusal", "Drop an index", "data", (*visit).dropIndex})},
 		{"GET /console/checks", c.handler(page{"checks", "Checks", "checks", (*visit).checks})},
+		{"GET /console/checks/repair", c.handler(page{"refusal", "Choose a check's breaks", "checks", (*visit).chooseBreaks})},
 		{"POST /console/checks/clear", c.handler(page{"refusal", "Clear a check", "checks", (*visit).clearCheck})},
 		{"GET /console/checks/new", c.handler(page{"newCheck", "Declare a check", "checks", (*visit).previewCheck})},
 		{"POST /console/checks", c.handler(page{"refusal", "Declare a check", "checks", (*visit).addCheck})},

@@ -86,7 +86,7 @@ func FixesInstead(ctx context.Context, db *client.Client, o Outcome, p *client.P
 		}
 	} else if reverts {
 		if all = append(all, revert); o.Plan.Undo == 0 {
-			all = append(all, FixAlternative{"If the values were wrong from the start, compute the right ones, which loses no write", setOf(o.Plan)})
+			all = append(all, FixAlternative{"If the values were wrong from the start, compute the right ones", setOf(o.Plan)})
 		}
 	}
 	return all
@@ -94,7 +94,7 @@ func FixesInstead(ctx context.Context, db *client.Client, o Outcome, p *client.P
 
 // keepCreated is the offer to correct the keys that taking back some writes would delete.
 func keepCreated(r client.RewindPlan, deleted uint64) FixAlternative {
-	const why = "It DELETES %s that those transactions created. If they must stay, as numbered invoices must, correct their values instead, which loses no write"
+	const why = "It DELETES %s that those transactions created. If they must stay, as numbered invoices must, correct their values instead"
 	return FixAlternative{fmt.Sprintf(why, text.Count(deleted, "key")), setOf(r)}
 }
 
@@ -124,11 +124,17 @@ func revertInstead(ctx context.Context, db *client.Client, o Outcome) (_ FixAlte
 	defer cancel()
 	r, plan := o.Plan, FixOf(o.Plan)
 	if plan.Revert = new(client.Revert); r.Undo != 0 {
-		undone, err := db.GetRewind(ctx, r.Undo)
-		if err != nil || undone.Fix == nil {
+		undone, undos, err := origin(ctx, db, r)
+		if err != nil || undone.Fix == nil || undos%2 == 0 {
 			return FixAlternative{}, false
 		}
 		plan.Spans, plan.To, plan.Filter = undone.Spans, undone.At-1, client.Filter{Tags: []string{pb.FixTag(undone.ID)}}
+		if undone.SpanCount > shownSpans { // the tag is on nothing else, so wider spans choose no more
+			plan.Spans = Repairable(ctx, db)
+		}
+		if plan.NoCounters = undone.Fix.Plan.NoCounters; plan.NoCounters {
+			plan.Leave = undone.Fix.Plan.Leave
+		}
 		if reverted := undone.Fix.Plan.Revert; reverted != nil {
 			plan.Revert.Additive = reverted.Additive
 		}
@@ -136,31 +142,5 @@ func revertInstead(ctx context.Context, db *client.Client, o Outcome) (_ FixAlte
 			plan.Revert.Additive = append(plan.Revert.Additive, "value")
 		}
 	}
-	return FixAlternative{"If they overwrote fields of JSON values, revert only those fields, which loses no later write", plan}, true
-}
-
-// FixesOfBreaks returns the fixes of what a writer has done to a check of rows. Rows that it created have no earlier value to go back to,
-// and a revert would delete them. So it offers a revert only if the writer's first break overwrote a row, or that cannot be told.
-func FixesOfBreaks(ctx context.Context, db *client.Client, c client.Check, w client.CheckWriter) (all []FixAlternative) {
-	revert, set := FixOf(w.Choice()), FixOf(w.Choice())
-	revert.Revert, set.Spans, set.Set = new(client.Revert), c.Spans, &client.Set{Where: "!(" + c.Require + ")"}
-	if createdFirstBreak(ctx, db, c, w) {
-		return []FixAlternative{{fmt.Sprintf("%s created rows that were wrong from the start. Compute their right values, which loses no write", Tag(w.Tag)), set}}
-	}
-	return []FixAlternative{
-		{fmt.Sprintf("Revert the fields that %s has changed since its first break, which loses no later write", Tag(w.Tag)), revert},
-		{"If their earlier values are not right either, compute the right ones", set},
-	}
-}
-
-func createdFirstBreak(ctx context.Context, db *client.Client, c client.Check, w client.CheckWriter) bool {
-	ctx, cancel := context.WithTimeout(ctx, adviceTime)
-	defer cancel()
-	for b, err := range client.ChecksOf(db).Breaks(ctx, c.Name, client.BreakOptions{From: w.First - 1, Until: w.First, Tag: w.Tag, Untagged: w.Tag == "", Limit: 1}) {
-		if err == nil {
-			before, _, err := db.GetMany(ctx, [][]byte{b.Key}, b.At-1)
-			return err == nil && !before[0].Exists
-		}
-	}
-	return false
+	return FixAlternative{"If they overwrote fields of JSON values, revert only those fields", plan}, true
 }

@@ -15,16 +15,17 @@ func OutcomeOf(ctx context.Context, db *client.Client, plan client.RewindPlan, a
 
 // redone returns the rewind that a plan puts back in force, by undoing its undo, or nil if it does no such thing.
 func redone(ctx context.Context, db *client.Client, plan client.RewindPlan) (*client.Rewind, error) {
-	var first client.Rewind
-	undos := 0
-	for id := plan.Undo; id != 0; id, undos = first.Undoes, undos+1 {
-		var err error
-		if first, err = db.GetRewind(ctx, id); err != nil {
-			return nil, err
-		}
-	}
-	if undos == 0 || undos%2 == 1 {
-		return nil, nil
+	first, undos, err := origin(ctx, db, plan)
+	if err != nil || undos == 0 || undos%2 == 1 {
+		return nil, err
 	}
 	return &first, nil
+}
+
+// origin follows an undo back to the repair that is no undo itself, and counts the undos from there, with the plan's own.
+func origin(ctx context.Context, db *client.Client, plan client.RewindPlan) (first client.Rewind, undos int, err error) {
+	for id := plan.Undo; id != 0 && err == nil; id, undos = first.Undoes, undos+1 {
+		first, err = db.GetRewind(ctx, id)
+	}
+	return first, undos, err
 }

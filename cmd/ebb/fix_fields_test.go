@@ -1,0 +1,24 @@
+//go:build integration
+
+package main
+
+import (
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+)
+
+func TestRevertStopsAtAFieldThatMatchesNothing(t *testing.T) {
+	t.Parallel()
+	s, cluster := startWith(t, devcluster.Options{Nodes: 1, SplitKeys: [][]byte{[]byte("m")}})
+	s.run(`ebb txn put a '{"tax":1}' put b text put z '{"total":1}'; ebb txn --tag bad put a '{"tax":2}' put b other put z '{"total":2}'`)
+	const revert = "ebb fix --all --only-tag bad --revert --field tax --yes "
+	s.exits(3, revert+"--field value.total").says(`"value.total"`)
+	s.exits(3, revert+"--additive Total").says(`"Total"`)
+	s.run(revert + "--field 'total ' --no-preview || true").says(`"total "`)
+	s.run("curl -s 'http://%s/console/fix?all=1&tag=bad&how=revert&field=tax&field=totl'", cluster.Endpoints()[0]).says("a field named").lacks("Confirm")
+	s.run("ebb scan --all --json").has("value", `{"tax":2} other {"total":2}`)
+
+	s.run(revert + "--field total")
+	s.run("ebb scan --all --json").has("value", `{"tax":1} other {"total":1}`)
+}
