@@ -97,3 +97,12 @@ func checkInUpgrade(ctx context.Context, c *Client, start *pb.StartRewind) error
 	v, err := judgeInUpgrade(ctx, c, meant, policy.Settings, at)
 	return cmp.Or(err, v.refusal)
 }
+
+// leaveCountersInUndo adds to an undo's plan what its node will.
+func leaveCountersInUndo(ctx context.Context, c *Client, undo *pb.Job) error {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	if err != nil {
+		return err
+	}
+	return failure(ctx, keys.CountersOf(resp.GetPolicy().GetSettings()).LeaveInUndo(undo))
+}

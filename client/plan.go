@@ -275,7 +275,11 @@ func (c planner) meaning(ctx context.Context, start *pb.StartRewind) (rewinding,
 	if err = cmp.Or(err, undone.seenWhole()); err != nil {
 		return rewinding{}, err
 	}
-	return rewindingOf(&pb.Job{Spans: undone.Spans, Leave: undone.Leave, To: undone.At - 1, Rule: undone.UndoRule(start.Dependents), Undoes: undone.Id}), nil
+	undo := &pb.Job{Spans: undone.Spans, Leave: undone.Leave, To: undone.At - 1, Rule: undone.UndoRule(start.Dependents), Undoes: undone.Id}
+	if err := leaveCountersInUndo(ctx, c.Client, undo); err != nil {
+		return rewinding{}, err
+	}
+	return rewindingOf(undo), nil
 }
 
 // whole is committed for a use that needs all of the rewind's keys.

@@ -35,7 +35,7 @@ type Preview struct {
 	// CountersUndeclared says that it is refused because neither the cluster nor Plan.NotCounters has said which keys are counters.
 	CountersUndeclared bool
 	// LoweredNumbers has the first thousand left numbers for which it is refused, as far as the user may read them: each
-	// has been deleted or lowered, and may count records that it brings back. Raise them again first. An undo is refused for the counters that it would lower itself.
+	// has been deleted or lowered, and may count records that it brings back. Raise them again first. The undo of a rewind is refused for the counters that it could lower itself.
 	LoweredNumbers []LoweredNumber
 	// NumbersLowered says that it is refused for such numbers, even if the user may read none of them.
 	NumbersLowered bool

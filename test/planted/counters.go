@@ -17,7 +17,7 @@ func init() {
 		inStorm("--ignore-always-leave sets it back", "base/keys/counters.go", "return CountersOf(s).Spans()\n", "return nil\n"),
 		byClient("a group's member is not checked", "TestOfRacingPutsOfOneNumberOnlyOneCommits", "kv/commit/group.go", "Counters: p.replica.Counters(t), ", ""),
 		byClient("only the client asks", "TestTheNodesAskUntilCountersAreDeclared", "cluster/rewind/always_leave.go", "NoCounters: said", "NoCounters: said || true"),
-		byClient("a rewind leaves one too low", tooLow, "cluster/rewind/lowered.go", "case len(found) > 0:", "case len(found) < 0:"),
+		byClient("a rewind leaves one too low", tooLow, "cluster/rewind/lowered.go", "err == nil && len(found) > 0", "false && $0"),
 		byClient("a plain rewind answers for other tenants", tooLow, "cluster/lowered/lowered.go", "|| wroteInSpans[n.At]", "|| true"),
 		byClient("a separate deletion goes unnoticed", "TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber", "cluster/lowered/lowered.go", "t.Deleted > 0", "false"),
 	)

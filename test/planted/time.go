@@ -43,7 +43,7 @@ func init() {
 			{"replication/lease/revert.go", "off := max(lost, gained)", "off := max(lost, gained*0)"},
 		}},
 		{name: "revert: committing with a forgotten round", unit: "TestRevertedCoordinatorCommitsNoPieceThatItHasForgotten", edits: []edit{
-			{"cluster/rewind/coordinator.go", "forgot = job.Rounds != c.counted.in(attempt)", "forgot = false"},
+			{"cluster/rewind/coordinator.go", "job.Rounds == c.counted.in(attempt)", "true"},
 		}},
 
 		{name: "time: stepping to the wall clocks while running", scenario: "TestMostClocksWrongRefuseDatesAndDoNotMoveTime", edits: []edit{

@@ -78,6 +78,23 @@ func LeftBySettings(s *pb.Settings, ignoreAlwaysLeave bool) []*pb.Span {
 	return Union(CountersOf(s).Spans(), AlwaysLeft(s.GetAlwaysLeave()))
 }
 
+// LeaveInUndo has an undo leave the counters that were declared after the job that it undoes.
+// The undo of a rewind cannot, since it finds its transactions by all that the rewind switched. It is refused if it could lower one.
+func (c Counters) LeaveInUndo(undo *pb.Job) error {
+	if undo.Rule.GetUndoes() != 0 {
+		return nil
+	}
+	switched := Subtract(undo.Spans, undo.Leave)
+	met := slices.DeleteFunc(c.Spans(), func(s *pb.Span) bool { return len(Overlapping(switched, s)) == 0 })
+	if len(met) == 0 {
+		return nil
+	} else if len(Subtract(switched, met)) == 0 {
+		return ErrOnlyCounters
+	}
+	undo.AlwaysLeft, undo.Leave = Union(undo.AlwaysLeft, Subtract(met, undo.Leave)), Union(undo.Leave, met)
+	return nil
+}
+
 // ErrOnlyCounters refuses a repair that would leave all its keys, since they are counters.
 var ErrOnlyCounters = invalid("these keys are counters, which no repair changes; an administrator can set one with `ebb put --force`")
 
@@ -163,7 +180,7 @@ func (r Repair) Watched(s *pb.Settings) []*pb.Span {
 // LoweredRefusal refuses a rewind or an undo for the numbers that it would leave too low. It names no key, since its user may have no right to them.
 func LoweredRefusal(isUndo bool) *pb.Error {
 	if isUndo {
-		return pb.Errorf(pb.Code_REFUSED, "it would lower a counter, whose numbers would then be issued twice")
+		return pb.Errorf(pb.Code_REFUSED, "it could lower a counter, whose numbers would then be issued twice")
 	}
 	return pb.Errorf(pb.Code_REFUSED, "it would bring back records after a transaction deleted or lowered a number that it leaves, which could then be issued twice: "+
 		"first raise that again to what it was; or, if it is no counter, add --ignore-always-leave and name with --leave all that should stay")

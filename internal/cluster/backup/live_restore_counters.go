@@ -11,7 +11,8 @@ import (
 
 // checkCounters refuses to start a restore that names a counter, or would leave one too low, or for which nobody has said which keys those are.
 func (j *Jobs) checkCounters(ctx context.Context, req *pb.RecordRestore) error {
-	settings, err := j.cfg.Meta.AlwaysLeave(ctx)
+	stored, err := j.cfg.Meta.AlwaysLeave(ctx)
+	settings := stored.Settings
 	switch {
 	case err != nil:
 		return err

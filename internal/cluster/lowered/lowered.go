@@ -2,7 +2,7 @@
 //
 // Leaving a counter is right while it only rises. If the damage deleted or lowered one, a repair that leaves it brings back
 // the records and not their count, and the next draw overwrites the first of them. So such a repair is refused until the number
-// is back at what it was. An undo leaves only what its rewind did, so it is refused if it would itself lower a counter.
+// is back at what it was. The undo of a rewind leaves only what that did, so it is refused if it could itself lower a counter.
 //
 // Ebb does not know which records a number counts. It takes a fallen number to concern a repair in two cases:
 //
@@ -71,6 +71,7 @@ func Of(job *pb.Job, spans []*pb.Span, settings *pb.Settings) Question {
 }
 
 // Find returns the numbers for which a repair must be refused, each key once. If there are none, the next call goes on from At.
+// For the undo of a rewind it starts afresh, since another undo may have raised a counter meanwhile.
 func (read Reader) Find(ctx context.Context, q *Question) ([]*pb.LoweredNumber, error) {
 	if len(q.Watched) == 0 || q.At <= q.After {
 		return nil, nil
@@ -81,7 +82,7 @@ func (read Reader) Find(ctx context.Context, q *Question) ([]*pb.LoweredNumber, 
 		find = read.findPlain
 	}
 	revived, err := find(ctx, *q, &found)
-	if err == nil && len(found.all) == 0 {
+	if err == nil && len(found.all) == 0 && q.Rule.GetUndoes() == 0 {
 		q.After, q.revived = q.At, q.revived || revived
 	}
 	return found.all, err

@@ -7,13 +7,33 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// AlwaysLeave returns the stored settings, which say what every rewind leaves.
-func (db *DB) AlwaysLeave(ctx context.Context) (*pb.Settings, error) {
-	e, err := db.Get(ctx, settingsKey)
+// StoredSettings is one reading of the settings. The zero value is none.
+type StoredSettings struct {
+	*pb.Settings
+	entry Entry
+}
+
+func storedSettings(e Entry, err error) (StoredSettings, error) {
 	if err != nil {
-		return nil, err
+		return StoredSettings{}, err
 	}
-	return Decode[pb.Settings](e)
+	settings, err := Decode[pb.Settings](e)
+	return StoredSettings{settings, e}, err
+}
+
+// AlwaysLeave returns the stored settings, which say what every rewind leaves.
+func (db *DB) AlwaysLeave(ctx context.Context) (StoredSettings, error) {
+	return storedSettings(db.Get(ctx, settingsKey))
+}
+
+// SettingsLike returns the settings, and makes the commit depend on them.
+// A transaction that has read nothing takes them to be as in an earlier reading, and so needs no round trip.
+func (tx *Tx) SettingsLike(earlier StoredSettings) (StoredSettings, error) {
+	if tx.at != 0 || earlier.Settings == nil {
+		return storedSettings(tx.Get(settingsKey))
+	}
+	tx.dependOn(earlier.entry)
+	return earlier, nil
 }
 
 // changeAlwaysLeave applies that part of a request to settings.

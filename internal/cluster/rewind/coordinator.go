@@ -51,6 +51,8 @@ type coordinator struct {
 
 	// matched says that the job is known to find something.
 	matched bool
+	// settings are the latest that it has read.
+	settings meta.StoredSettings
 	// numbers is what remains to be asked about the numbers that the job leaves.
 	numbers lowered.Question
 	// discardsChecked is how far that has been asked of the transactions that it discards.
@@ -131,8 +133,11 @@ func (c *coordinator) stillOwns(tx *meta.Tx, id uint64) (bool, time.Duration, er
 
 func (c *coordinator) loadSpans(ctx context.Context) (err error) {
 	if c.asked == nil { // it has been taken over
+		if c.settings, err = c.cfg.Meta.AlwaysLeave(ctx); err != nil {
+			return err
+		}
 		c.asked, err = c.allSpans(ctx, c.job)
-		c.numbers = lowered.Of(c.job, c.asked, c.settingsForPreview(ctx))
+		c.numbers = lowered.Of(c.job, c.asked, c.settings.Settings)
 	}
 	c.spans = notLeft(c.job, c.asked)
 	return err
@@ -151,8 +156,9 @@ func (c *coordinator) attempt() {
 	}
 	attempt := c.job.Attempt
 	since := c.cfg.Clock.Now()
-	if !c.advance(attempt, pb.Job_ARMING, func(_ *meta.Tx, job *pb.Job) {
+	if !c.advance(attempt, pb.Job_ARMING, func(_ *meta.Tx, job *pb.Job) error {
 		job.Phase, job.Ranges, job.FencingSince = pb.Job_FENCING, uint64(c.ranges), since
+		return nil
 	}) {
 		return
 	}
@@ -178,7 +184,10 @@ func (c *coordinator) attempt() {
 		}
 		return
 	}
-	committed := c.advance(attempt, pb.Job_FENCING, func(_ *meta.Tx, job *pb.Job) {
+	committed := c.advance(attempt, pb.Job_FENCING, func(tx *meta.Tx, job *pb.Job) error {
+		if err := c.checkNoNewCounters(tx); err != nil {
+			return err
+		}
 		job.Phase, job.At, job.Ranges, job.WaitingForRange, job.Detail = pb.Job_RESOLVING, r.commit, uint64(r.Ranges), 0, ""
 		job.Account, job.Fenced, job.Rounds = c.account(), uint64(r.Stamped), 0
 		if c.fix == nil {
@@ -186,6 +195,7 @@ func (c *coordinator) attempt() {
 		} else {
 			job.FixAccount = c.fix.staging.Account()
 		}
+		return nil
 	})
 	if c.steps.Lap("commit"); committed {
 		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt)}
@@ -221,19 +231,20 @@ func (c *coordinator) divideFenced() (*route.Division, error) {
 
 // advance moves an attempt on from a phase, and reports whether it surely did. If the meta range does not say,
 // it withdraws the attempt: the record then shows, for good, whether the attempt committed.
-func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*meta.Tx, *pb.Job)) (done bool) {
+// It does that too if edit returns an error, which must then have changed nothing.
+func (c *coordinator) advance(attempt uint64, from pb.Job_Phase, edit func(*meta.Tx, *pb.Job) error) (done bool) {
 	ctx, cancel := c.rt.WithTimeout(c.ctx, metaTimeout)
 	defer cancel()
-	forgot := false
+	var refusal error
 	job, err := c.update(ctx, func(tx *meta.Tx, job *pb.Job) {
 		if done = c.owns(job) && job.Phase == from && job.Attempt == attempt; done {
-			if forgot = job.Rounds != c.counted.in(attempt); !forgot {
-				edit(tx, job)
+			if refusal = errForgottenRound; job.Rounds == c.counted.in(attempt) {
+				refusal = edit(tx, job)
 			}
 		}
 	})
-	if err == nil && done && forgot {
-		err = errForgottenRound
+	if err == nil && done {
+		err = refusal
 	}
 	if err != nil {
 		c.withdraw(attempt, err.Error())

@@ -135,17 +135,15 @@ func (c *coordinator) decideFix(fenced []repair.Reading, commit int64) error {
 	return pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
 }
 
-// checkLeft refuses the fix for the numbers that it would leave too low.
+// checkLeft refuses the fix for the numbers that it would leave too low. They count as they are now, since its snapshot may be a day old.
 func (c *coordinator) checkLeft(ctx context.Context) error {
 	c.cfg.Clock.Forward(c.job.Fix.At)
 	if c.job.Fix.GetRestore() != nil {
 		return c.checkBackedUpNumbers(ctx)
-	} else if c.numbers.After == c.job.Fix.At {
-		return nil
 	}
 	ctx, cancel := c.rt.WithTimeout(ctx, fix.WorkTimeout/2)
 	defer cancel()
-	return c.checkNumbers(ctx, c.job.Fix.At)
+	return c.checkNumbers(ctx, c.cfg.Clock.Now())
 }
 
 func (c *coordinator) checkBackedUpNumbers(ctx context.Context) error {

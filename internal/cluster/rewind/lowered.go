@@ -75,13 +75,8 @@ func (c *coordinator) checkDiscarded(ctx context.Context, at int64) error {
 func (c *coordinator) checkNumbers(ctx context.Context, at int64) error {
 	c.numbers.At = at
 	found, err := c.numbersReader().Find(ctx, &c.numbers)
-	switch {
-	case err != nil:
-		return err
-	case len(found) > 0:
+	if err == nil && len(found) > 0 {
 		return keys.LoweredRefusal(c.job.Rule.GetUndoes() != 0)
-	case c.job.Rule.GetUndoes() != 0: // later writes do not change what it takes back
-		c.numbers.Watched = nil
 	}
-	return nil
+	return err
 }

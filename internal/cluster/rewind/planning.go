@@ -95,7 +95,9 @@ func (c *coordinator) prepare() bool {
 
 // workOut reads what the job needs to know, and tells the ranges what they need for an attempt's fence.
 func (c *coordinator) workOut(ctx context.Context, attempt uint64) error {
-	if c.fix != nil {
+	if err := c.heedNewCounters(); err != nil {
+		return err
+	} else if c.fix != nil {
 		return c.stageFix(ctx)
 	}
 	err := c.checkMatch(ctx)

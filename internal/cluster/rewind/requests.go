@@ -125,7 +125,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	settings, refusal := j.applyAlwaysLeave(ctx, plan, req)
 	if refusal == nil {
 		refusal = j.applyAudit(ctx, plan, req.Audit)
-	} else if settings == nil { // they could not be read
+	} else if settings.Settings == nil { // they could not be read
 		return nil, refusal
 	}
 	plan.User = user
@@ -192,7 +192,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		return job, j.checkSamePlan(ctx, job, plan, req.Leave)
 	}
 	steps.Lap("record")
-	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, numbers: lowered.Of(job, plan.Spans, settings)})
+	j.launch(&coordinator{job: job, steps: steps, asked: plan.Spans, matched: matched, settings: settings, numbers: lowered.Of(job, plan.Spans, settings.Settings)})
 	return job, nil
 }
 

@@ -95,13 +95,20 @@ func loweredBySwitches(c *chain.Chain, after int64, now chain.Value) (found []*p
 	return found
 }
 
-// loweredByUndo returns what an undo would itself do to a key, if that lowers it. It goes by the key alone.
+// loweredByUndo returns the least that an undo could leave in a key, if that lowers it.
+// Other keys decide which of its transactions come back, so each write that it may switch counts whichever way is worse.
 func loweredByUndo(c *chain.Chain, q *pb.PlanQuery) []*pb.LoweredNumber {
-	before := c.Current()
+	before, least := c.Current(), c.Base
 	c.Assign(q.To, q.Rule)
-	chain.Guess(c.Writes)
-	if after := c.Replay(q.To); after.Below(before) {
-		return []*pb.LoweredNumber{chain.Lowered(q.Rule.Undoes, before, after)}
+	for i := range c.Writes {
+		w, with := &c.Writes[i], least
+		with.Apply(w.Kind, w.At, w.Number, false)
+		if w.Role == chain.StaysOn || w.Role.Open() && least.Kind != chain.Text && (with.Kind == chain.Text || with.Number < least.Number) {
+			least = with
+		}
+	}
+	if least.Below(before) {
+		return []*pb.LoweredNumber{chain.Lowered(q.Rule.Undoes, before, least)}
 	}
 	return nil
 }
