@@ -66,25 +66,30 @@ func (f Fixes) store(ctx context.Context, plan FixPlan) (FixPlan, error) {
 	return f.storePiece(ctx, plan, &outline, 0, data)
 }
 
-// storePiece uploads the bytes of a draft that start at an offset. It returns the plan with the draft's id, spans and times.
+// storePiece uploads the bytes of a draft that start at an offset. After the last, it returns the plan with the draft's id, spans and times.
 func (f Fixes) storePiece(ctx context.Context, plan FixPlan, o *DraftOutline, offset uint64, data []byte) (FixPlan, error) {
 	id, spans, end := o.id(), o.wire.Spans, offset+uint64(len(data))
-	now, err := f.c.instant(ctx, spansOf(spans), plan.At, 0)
-	if err == nil && o.wire.Last > now {
-		err = errorf(ErrInvalid, "the draft has a transaction that read at %v, which is after the fix's snapshot, %v", o.wire.Last, now)
-	}
 	// The first request has no data, and finds out how much the cluster has already.
-	put := &pb.PutDraft{Draft: id.message(), Spans: spans}
-	for err == nil && put.Offset < end {
-		var resp *pb.Response
-		if resp, err = f.c.ask(ctx, &pb.Request{Op: &pb.Request_PutDraft{PutDraft: put}}); err != nil {
-			break
+	put := &pb.PutDraft{Draft: id.message(), Spans: []*pb.Span{keys.Point(spans[0].Start)}}
+	for put.Offset < end {
+		resp, err := f.c.ask(ctx, &pb.Request{Op: &pb.Request_PutDraft{PutDraft: put}})
+		if err != nil {
+			return plan, err
 		}
 		stored := min(resp.GetDraft().GetBytes(), end)
 		if stored < offset {
 			return plan, errorf(ErrConflict, "the cluster lacks an earlier piece of the draft; send them in order, from the first")
+		} else if reach := resp.GetDraft().GetReach(); len(reach) > 0 {
+			spans = keys.Common(spans, reach)
 		}
-		put = &pb.PutDraft{Draft: put.Draft, Spans: spans, Offset: stored, Data: data[stored-offset : min(stored+keys.MaxDraftPiece, end)-offset]}
+		put = &pb.PutDraft{Draft: put.Draft, Spans: put.Spans, Offset: stored, Data: data[stored-offset : min(stored+keys.MaxDraftPiece, end)-offset]}
+	}
+	if end < id.bytes {
+		return plan, nil
+	}
+	now, err := f.c.instant(ctx, spansOf(spans), plan.At, 0)
+	if err == nil && o.wire.Last > now {
+		err = errorf(ErrInvalid, "the draft has a transaction that read at %v, which is after the fix's snapshot, %v", o.wire.Last, now)
 	}
 	plan.Draft, plan.Stored, plan.Spans, plan.To, plan.At = nil, id, spansOf(spans), o.wire.First, now
 	return plan, err

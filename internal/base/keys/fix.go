@@ -70,7 +70,7 @@ func CheckFix(f *pb.Fix, to int64, rule *pb.Rule) error {
 		if rule.Selective() || rule.GetDependents() != pb.Rule_KEEP {
 			return invalid("a draft names its own transactions, so it takes no filter")
 		}
-		return checkDraft(source.Draft)
+		return CheckDraft(source.Draft)
 	case *pb.Fix_Restore:
 		if rule.Selective() || rule.GetDependents() != pb.Rule_KEEP {
 			return invalid("a restore takes no filter")
@@ -123,7 +123,8 @@ func checkFields(fields []string) error {
 	return within("the fix", len(fields), "fields", MaxFixFields)
 }
 
-func checkDraft(d *pb.Draft) error {
+// CheckDraft refuses what cannot name a draft.
+func CheckDraft(d *pb.Draft) error {
 	if len(d.GetDigest()) != sha256.Size || d.Bytes == 0 {
 		return invalid("the draft is empty, or lacks its digest")
 	}
@@ -132,7 +133,7 @@ func checkDraft(d *pb.Draft) error {
 
 // CheckPutDraft refuses a malformed piece of a draft.
 func CheckPutDraft(p *pb.PutDraft) error {
-	return cmp.Or(checkDraft(p.GetDraft()), CheckSpans(p.GetSpans()), within("a piece of a draft", len(p.GetData()), "bytes", MaxDraftPiece))
+	return cmp.Or(CheckDraft(p.GetDraft()), CheckSpans(p.GetSpans()), within("a piece of a draft", len(p.GetData()), "bytes", MaxDraftPiece))
 }
 
 // OldestOfFix returns the earliest timestamp that a fix reads, given its time. f may be nil.

@@ -12,6 +12,10 @@ func init() {
 		Sender: Users, Service: Member, Effect: noEffect,
 		Check: func(req *pb.Request) error { return keys.CheckPutDraft(req.GetPutDraft()) },
 	})
+	define[pb.Request_CheckDraft](Kind{
+		Sender: NodesOnly, Service: Member, Effect: noEffect,
+		Check: func(req *pb.Request) error { return keys.CheckDraft(req.GetCheckDraft().GetDraft()) },
+	})
 	define[pb.Request_FixWork](Kind{
 		Sender: NodesOnly, Service: Member, Effect: noEffect, Duration: always(Long),
 		Check: func(req *pb.Request) error { return keys.CheckFixWork(req.GetFixWork()) },

@@ -146,7 +146,7 @@ type PutDraft struct {
 	Draft  *Draft                 `protobuf:"bytes,1,opt,name=draft,proto3" json:"draft,omitempty"`
 	Offset uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// Those of the fix that it is for. They only show that the user may preview one.
+	// Some of the keys that it names. They only show that the user may preview a fix.
 	Spans         []*Span `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -220,7 +220,9 @@ type StoredDraft struct {
 	Expires int64  `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	User    string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
 	// When its first piece was stored.
-	Begun         int64 `protobuf:"varint,8,opt,name=begun,proto3" json:"begun,omitempty"`
+	Begun int64 `protobuf:"varint,8,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Never stored. Once the draft is whole, a user with limited rights is told the keys to which the spans of its fix should keep.
+	Reach         []*Span `protobuf:"bytes,3000,rep,name=reach,proto3" json:"reach,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,66 @@ func (x *StoredDraft) GetBegun() int64 {
 	return 0
 }
 
+func (x *StoredDraft) GetReach() []*Span {
+	if x != nil {
+		return x.Reach
+	}
+	return nil
+}
+
+// CheckDraft fails with DENIED if a stored draft names a key outside some spans. A node asks it only of itself, for a user's request.
+type CheckDraft struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Draft         *Draft                 `protobuf:"bytes,1,opt,name=draft,proto3" json:"draft,omitempty"`
+	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDraft) Reset() {
+	*x = CheckDraft{}
+	mi := &file_fix_work_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDraft) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDraft) ProtoMessage() {}
+
+func (x *CheckDraft) ProtoReflect() protoreflect.Message {
+	mi := &file_fix_work_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDraft.ProtoReflect.Descriptor instead.
+func (*CheckDraft) Descriptor() ([]byte, []int) {
+	return file_fix_work_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CheckDraft) GetDraft() *Draft {
+	if x != nil {
+		return x.Draft
+	}
+	return nil
+}
+
+func (x *CheckDraft) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 // FixWork has a node plan a part of a fix as of a timestamp, and stage its versions. Repeating it is harmless. The answer is a FixResult.
 type FixWork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -322,7 +384,7 @@ type FixWork struct {
 
 func (x *FixWork) Reset() {
 	*x = FixWork{}
-	mi := &file_fix_work_proto_msgTypes[4]
+	mi := &file_fix_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -334,7 +396,7 @@ func (x *FixWork) String() string {
 func (*FixWork) ProtoMessage() {}
 
 func (x *FixWork) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_work_proto_msgTypes[4]
+	mi := &file_fix_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -347,7 +409,7 @@ func (x *FixWork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixWork.ProtoReflect.Descriptor instead.
 func (*FixWork) Descriptor() ([]byte, []int) {
-	return file_fix_work_proto_rawDescGZIP(), []int{4}
+	return file_fix_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FixWork) GetQuery() *FixQuery {
@@ -435,7 +497,7 @@ type FixComponent struct {
 
 func (x *FixComponent) Reset() {
 	*x = FixComponent{}
-	mi := &file_fix_work_proto_msgTypes[5]
+	mi := &file_fix_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +509,7 @@ func (x *FixComponent) String() string {
 func (*FixComponent) ProtoMessage() {}
 
 func (x *FixComponent) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_work_proto_msgTypes[5]
+	mi := &file_fix_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +522,7 @@ func (x *FixComponent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixComponent.ProtoReflect.Descriptor instead.
 func (*FixComponent) Descriptor() ([]byte, []int) {
-	return file_fix_work_proto_rawDescGZIP(), []int{5}
+	return file_fix_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FixComponent) GetTransactions() []byte {
@@ -518,7 +580,7 @@ type FixResult struct {
 
 func (x *FixResult) Reset() {
 	*x = FixResult{}
-	mi := &file_fix_work_proto_msgTypes[6]
+	mi := &file_fix_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +592,7 @@ func (x *FixResult) String() string {
 func (*FixResult) ProtoMessage() {}
 
 func (x *FixResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fix_work_proto_msgTypes[6]
+	mi := &file_fix_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +605,7 @@ func (x *FixResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FixResult.ProtoReflect.Descriptor instead.
 func (*FixResult) Descriptor() ([]byte, []int) {
-	return file_fix_work_proto_rawDescGZIP(), []int{6}
+	return file_fix_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FixResult) GetAccount() *FixAccount {
@@ -634,14 +696,19 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\"\n" +
-	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xa4\x01\n" +
+	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xc9\x01\n" +
 	"\vStoredDraft\x12#\n" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x16\n" +
 	"\x06pieces\x18\x03 \x01(\rR\x06pieces\x12\x18\n" +
 	"\aexpires\x18\x04 \x01(\x03R\aexpires\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x14\n" +
-	"\x05begun\x18\b \x01(\x03R\x05begun\"\xcb\x02\n" +
+	"\x05begun\x18\b \x01(\x03R\x05begun\x12#\n" +
+	"\x05reach\x18\xb8\x17 \x03(\v2\f.ebb.v1.SpanR\x05reach\"U\n" +
+	"\n" +
+	"CheckDraft\x12#\n" +
+	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\"\n" +
+	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xcb\x02\n" +
 	"\aFixWork\x12&\n" +
 	"\x05query\x18\x01 \x01(\v2\x10.ebb.v1.FixQueryR\x05query\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
@@ -689,45 +756,49 @@ func file_fix_work_proto_rawDescGZIP() []byte {
 	return file_fix_work_proto_rawDescData
 }
 
-var file_fix_work_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fix_work_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fix_work_proto_goTypes = []any{
 	(*DraftContent)(nil), // 0: ebb.v1.DraftContent
 	(*DraftTxn)(nil),     // 1: ebb.v1.DraftTxn
 	(*PutDraft)(nil),     // 2: ebb.v1.PutDraft
 	(*StoredDraft)(nil),  // 3: ebb.v1.StoredDraft
-	(*FixWork)(nil),      // 4: ebb.v1.FixWork
-	(*FixComponent)(nil), // 5: ebb.v1.FixComponent
-	(*FixResult)(nil),    // 6: ebb.v1.FixResult
-	(*Span)(nil),         // 7: ebb.v1.Span
-	(*Write)(nil),        // 8: ebb.v1.Write
-	(*Draft)(nil),        // 9: ebb.v1.Draft
-	(*FixQuery)(nil),     // 10: ebb.v1.FixQuery
-	(*Stage)(nil),        // 11: ebb.v1.Stage
-	(*FoundBackup)(nil),  // 12: ebb.v1.FoundBackup
-	(*FixAccount)(nil),   // 13: ebb.v1.FixAccount
-	(*FixKey)(nil),       // 14: ebb.v1.FixKey
+	(*CheckDraft)(nil),   // 4: ebb.v1.CheckDraft
+	(*FixWork)(nil),      // 5: ebb.v1.FixWork
+	(*FixComponent)(nil), // 6: ebb.v1.FixComponent
+	(*FixResult)(nil),    // 7: ebb.v1.FixResult
+	(*Span)(nil),         // 8: ebb.v1.Span
+	(*Write)(nil),        // 9: ebb.v1.Write
+	(*Draft)(nil),        // 10: ebb.v1.Draft
+	(*FixQuery)(nil),     // 11: ebb.v1.FixQuery
+	(*Stage)(nil),        // 12: ebb.v1.Stage
+	(*FoundBackup)(nil),  // 13: ebb.v1.FoundBackup
+	(*FixAccount)(nil),   // 14: ebb.v1.FixAccount
+	(*FixKey)(nil),       // 15: ebb.v1.FixKey
 }
 var file_fix_work_proto_depIdxs = []int32{
 	1,  // 0: ebb.v1.DraftContent.transactions:type_name -> ebb.v1.DraftTxn
-	7,  // 1: ebb.v1.DraftTxn.read_spans:type_name -> ebb.v1.Span
-	8,  // 2: ebb.v1.DraftTxn.writes:type_name -> ebb.v1.Write
-	9,  // 3: ebb.v1.PutDraft.draft:type_name -> ebb.v1.Draft
-	7,  // 4: ebb.v1.PutDraft.spans:type_name -> ebb.v1.Span
-	9,  // 5: ebb.v1.StoredDraft.draft:type_name -> ebb.v1.Draft
-	10, // 6: ebb.v1.FixWork.query:type_name -> ebb.v1.FixQuery
-	11, // 7: ebb.v1.FixWork.stage:type_name -> ebb.v1.Stage
-	7,  // 8: ebb.v1.FixWork.spans:type_name -> ebb.v1.Span
-	5,  // 9: ebb.v1.FixWork.components:type_name -> ebb.v1.FixComponent
-	12, // 10: ebb.v1.FixWork.backup:type_name -> ebb.v1.FoundBackup
-	13, // 11: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
-	14, // 12: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
-	5,  // 13: ebb.v1.FixResult.components:type_name -> ebb.v1.FixComponent
-	7,  // 14: ebb.v1.FixResult.concerned:type_name -> ebb.v1.Span
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 1: ebb.v1.DraftTxn.read_spans:type_name -> ebb.v1.Span
+	9,  // 2: ebb.v1.DraftTxn.writes:type_name -> ebb.v1.Write
+	10, // 3: ebb.v1.PutDraft.draft:type_name -> ebb.v1.Draft
+	8,  // 4: ebb.v1.PutDraft.spans:type_name -> ebb.v1.Span
+	10, // 5: ebb.v1.StoredDraft.draft:type_name -> ebb.v1.Draft
+	8,  // 6: ebb.v1.StoredDraft.reach:type_name -> ebb.v1.Span
+	10, // 7: ebb.v1.CheckDraft.draft:type_name -> ebb.v1.Draft
+	8,  // 8: ebb.v1.CheckDraft.spans:type_name -> ebb.v1.Span
+	11, // 9: ebb.v1.FixWork.query:type_name -> ebb.v1.FixQuery
+	12, // 10: ebb.v1.FixWork.stage:type_name -> ebb.v1.Stage
+	8,  // 11: ebb.v1.FixWork.spans:type_name -> ebb.v1.Span
+	6,  // 12: ebb.v1.FixWork.components:type_name -> ebb.v1.FixComponent
+	13, // 13: ebb.v1.FixWork.backup:type_name -> ebb.v1.FoundBackup
+	14, // 14: ebb.v1.FixResult.account:type_name -> ebb.v1.FixAccount
+	15, // 15: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
+	6,  // 16: ebb.v1.FixResult.components:type_name -> ebb.v1.FixComponent
+	8,  // 17: ebb.v1.FixResult.concerned:type_name -> ebb.v1.Span
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fix_work_proto_init() }
@@ -745,7 +816,7 @@ func file_fix_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fix_work_proto_rawDesc), len(file_fix_work_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -78,6 +78,25 @@ func (m *StoredDraft) decode(data []byte, borrow bool) error {
 			m.User = d.string()
 		case 8:
 			m.Begun = int64(d.varint())
+		case 3000:
+			d.check(appendNew(&m.Reach).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *CheckDraft) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *CheckDraft) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *CheckDraft) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(orNew(&m.Draft).decode(d.delimited(), borrow))
+		case 2:
+			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -179,6 +179,7 @@ type Request struct {
 	//	*Request_UseCache
 	//	*Request_PutDraft
 	//	*Request_FixWork
+	//	*Request_CheckDraft
 	//	*Request_PutUser
 	//	*Request_DropUser
 	//	*Request_ListUsers
@@ -889,6 +890,15 @@ func (x *Request) GetFixWork() *FixWork {
 	return nil
 }
 
+func (x *Request) GetCheckDraft() *CheckDraft {
+	if x != nil {
+		if x, ok := x.Op.(*Request_CheckDraft); ok {
+			return x.CheckDraft
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutUser() *PutUser {
 	if x != nil {
 		if x, ok := x.Op.(*Request_PutUser); ok {
@@ -1564,6 +1574,10 @@ type Request_FixWork struct {
 	FixWork *FixWork `protobuf:"bytes,1101,opt,name=fix_work,json=fixWork,proto3,oneof"`
 }
 
+type Request_CheckDraft struct {
+	CheckDraft *CheckDraft `protobuf:"bytes,3000,opt,name=check_draft,json=checkDraft,proto3,oneof"`
+}
+
 type Request_PutUser struct {
 	PutUser *PutUser `protobuf:"bytes,60,opt,name=put_user,json=putUser,proto3,oneof"`
 }
@@ -1876,6 +1890,8 @@ func (*Request_UseCache) isRequest_Op() {}
 func (*Request_PutDraft) isRequest_Op() {}
 
 func (*Request_FixWork) isRequest_Op() {}
+
+func (*Request_CheckDraft) isRequest_Op() {}
 
 func (*Request_PutUser) isRequest_Op() {}
 
@@ -3351,7 +3367,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xd9.\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x91/\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3436,7 +3452,9 @@ const file_service_proto_rawDesc = "" +
 	"countSlice\x120\n" +
 	"\tuse_cache\x18\xd5\x02 \x01(\v2\x10.ebb.v1.UseCacheH\x00R\buseCache\x120\n" +
 	"\tput_draft\x18\xcc\b \x01(\v2\x10.ebb.v1.PutDraftH\x00R\bputDraft\x12-\n" +
-	"\bfix_work\x18\xcd\b \x01(\v2\x0f.ebb.v1.FixWorkH\x00R\afixWork\x12,\n" +
+	"\bfix_work\x18\xcd\b \x01(\v2\x0f.ebb.v1.FixWorkH\x00R\afixWork\x126\n" +
+	"\vcheck_draft\x18\xb8\x17 \x01(\v2\x12.ebb.v1.CheckDraftH\x00R\n" +
+	"checkDraft\x12,\n" +
 	"\bput_user\x18< \x01(\v2\x0f.ebb.v1.PutUserH\x00R\aputUser\x12/\n" +
 	"\tdrop_user\x18= \x01(\v2\x10.ebb.v1.DropUserH\x00R\bdropUser\x122\n" +
 	"\n" +
@@ -3684,109 +3702,110 @@ var file_service_proto_goTypes = []any{
 	(*UseCache)(nil),              // 56: ebb.v1.UseCache
 	(*PutDraft)(nil),              // 57: ebb.v1.PutDraft
 	(*FixWork)(nil),               // 58: ebb.v1.FixWork
-	(*PutUser)(nil),               // 59: ebb.v1.PutUser
-	(*DropUser)(nil),              // 60: ebb.v1.DropUser
-	(*ListUsers)(nil),             // 61: ebb.v1.ListUsers
-	(*ChangeUser)(nil),            // 62: ebb.v1.ChangeUser
-	(*AddFreeze)(nil),             // 63: ebb.v1.AddFreeze
-	(*ReleaseFreeze)(nil),         // 64: ebb.v1.ReleaseFreeze
-	(*ListFreezes)(nil),           // 65: ebb.v1.ListFreezes
-	(*Freeze)(nil),                // 66: ebb.v1.Freeze
-	(*AddFeed)(nil),               // 67: ebb.v1.AddFeed
-	(*RemoveFeed)(nil),            // 68: ebb.v1.RemoveFeed
-	(*ListFeeds)(nil),             // 69: ebb.v1.ListFeeds
-	(*ClaimFeed)(nil),             // 70: ebb.v1.ClaimFeed
-	(*SaveFeed)(nil),              // 71: ebb.v1.SaveFeed
-	(*AddCheck)(nil),              // 72: ebb.v1.AddCheck
-	(*RemoveCheck)(nil),           // 73: ebb.v1.RemoveCheck
-	(*ClearCheck)(nil),            // 74: ebb.v1.ClearCheck
-	(*ListChecks)(nil),            // 75: ebb.v1.ListChecks
-	(*ListBreaks)(nil),            // 76: ebb.v1.ListBreaks
-	(*RunCheck)(nil),              // 77: ebb.v1.RunCheck
-	(*AddIndex)(nil),              // 78: ebb.v1.AddIndex
-	(*DropIndex)(nil),             // 79: ebb.v1.DropIndex
-	(*ListIndexes)(nil),           // 80: ebb.v1.ListIndexes
-	(*GetPostings)(nil),           // 81: ebb.v1.GetPostings
-	(*GetClocks)(nil),             // 82: ebb.v1.GetClocks
-	(*StepClock)(nil),             // 83: ebb.v1.StepClock
-	(*ReplaceKeepers)(nil),        // 84: ebb.v1.ReplaceKeepers
-	(*Doubt)(nil),                 // 85: ebb.v1.Doubt
-	(*ReadClock)(nil),             // 86: ebb.v1.ReadClock
-	(*SetBackup)(nil),             // 87: ebb.v1.SetBackup
-	(*ListBackupJobs)(nil),        // 88: ebb.v1.ListBackupJobs
-	(*WriteBackup)(nil),           // 89: ebb.v1.WriteBackup
-	(*InspectBackup)(nil),         // 90: ebb.v1.InspectBackup
-	(*Restore)(nil),               // 91: ebb.v1.Restore
-	(*FindBackup)(nil),            // 92: ebb.v1.FindBackup
-	(*ReadBackup)(nil),            // 93: ebb.v1.ReadBackup
-	(*RecordRestore)(nil),         // 94: ebb.v1.RecordRestore
-	(*GetLiveRestore)(nil),        // 95: ebb.v1.GetLiveRestore
-	(*ReleaseBackups)(nil),        // 96: ebb.v1.ReleaseBackups
-	(*ListBackupFiles)(nil),       // 97: ebb.v1.ListBackupFiles
-	(*SearchBackup)(nil),          // 98: ebb.v1.SearchBackup
-	(*PurgeBackup)(nil),           // 99: ebb.v1.PurgeBackup
-	(*Erase)(nil),                 // 100: ebb.v1.Erase
-	(*ListErasures)(nil),          // 101: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 102: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 103: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 104: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 105: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 106: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 107: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 108: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 109: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 110: ebb.v1.Error
-	(*Permit)(nil),                // 111: ebb.v1.Permit
-	(*Span)(nil),                  // 112: ebb.v1.Span
-	(*GetResult)(nil),             // 113: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 114: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 115: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 116: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 117: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 118: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 119: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 120: ebb.v1.LookupResult
-	(*Policy)(nil),                // 121: ebb.v1.Policy
-	(*Pin)(nil),                   // 122: ebb.v1.Pin
-	(*Status)(nil),                // 123: ebb.v1.Status
-	(*NodeStatus)(nil),            // 124: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 125: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 126: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 127: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 128: ebb.v1.ControlResult
-	(*Job)(nil),                   // 129: ebb.v1.Job
-	(*JobList)(nil),               // 130: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 131: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 132: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 133: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 134: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 135: ebb.v1.SliceCount
-	(*CacheResult)(nil),           // 136: ebb.v1.CacheResult
-	(*StoredDraft)(nil),           // 137: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 138: ebb.v1.FixResult
-	(*UserList)(nil),              // 139: ebb.v1.UserList
-	(*User)(nil),                  // 140: ebb.v1.User
-	(*FreezeList)(nil),            // 141: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 142: ebb.v1.FeedList
-	(*CheckList)(nil),             // 143: ebb.v1.CheckList
-	(*IndexList)(nil),             // 144: ebb.v1.IndexList
-	(*BreakList)(nil),             // 145: ebb.v1.BreakList
-	(*ErasureList)(nil),           // 146: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 147: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 148: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 149: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 150: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 151: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 152: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 153: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 154: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 155: ebb.v1.LiveRestore
-	(*BackupParts)(nil),           // 156: ebb.v1.BackupParts
-	(*BackupFindings)(nil),        // 157: ebb.v1.BackupFindings
-	(*PurgedFiles)(nil),           // 158: ebb.v1.PurgedFiles
-	(*Recoveries)(nil),            // 159: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 160: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 161: ebb.v1.Written
+	(*CheckDraft)(nil),            // 59: ebb.v1.CheckDraft
+	(*PutUser)(nil),               // 60: ebb.v1.PutUser
+	(*DropUser)(nil),              // 61: ebb.v1.DropUser
+	(*ListUsers)(nil),             // 62: ebb.v1.ListUsers
+	(*ChangeUser)(nil),            // 63: ebb.v1.ChangeUser
+	(*AddFreeze)(nil),             // 64: ebb.v1.AddFreeze
+	(*ReleaseFreeze)(nil),         // 65: ebb.v1.ReleaseFreeze
+	(*ListFreezes)(nil),           // 66: ebb.v1.ListFreezes
+	(*Freeze)(nil),                // 67: ebb.v1.Freeze
+	(*AddFeed)(nil),               // 68: ebb.v1.AddFeed
+	(*RemoveFeed)(nil),            // 69: ebb.v1.RemoveFeed
+	(*ListFeeds)(nil),             // 70: ebb.v1.ListFeeds
+	(*ClaimFeed)(nil),             // 71: ebb.v1.ClaimFeed
+	(*SaveFeed)(nil),              // 72: ebb.v1.SaveFeed
+	(*AddCheck)(nil),              // 73: ebb.v1.AddCheck
+	(*RemoveCheck)(nil),           // 74: ebb.v1.RemoveCheck
+	(*ClearCheck)(nil),            // 75: ebb.v1.ClearCheck
+	(*ListChecks)(nil),            // 76: ebb.v1.ListChecks
+	(*ListBreaks)(nil),            // 77: ebb.v1.ListBreaks
+	(*RunCheck)(nil),              // 78: ebb.v1.RunCheck
+	(*AddIndex)(nil),              // 79: ebb.v1.AddIndex
+	(*DropIndex)(nil),             // 80: ebb.v1.DropIndex
+	(*ListIndexes)(nil),           // 81: ebb.v1.ListIndexes
+	(*GetPostings)(nil),           // 82: ebb.v1.GetPostings
+	(*GetClocks)(nil),             // 83: ebb.v1.GetClocks
+	(*StepClock)(nil),             // 84: ebb.v1.StepClock
+	(*ReplaceKeepers)(nil),        // 85: ebb.v1.ReplaceKeepers
+	(*Doubt)(nil),                 // 86: ebb.v1.Doubt
+	(*ReadClock)(nil),             // 87: ebb.v1.ReadClock
+	(*SetBackup)(nil),             // 88: ebb.v1.SetBackup
+	(*ListBackupJobs)(nil),        // 89: ebb.v1.ListBackupJobs
+	(*WriteBackup)(nil),           // 90: ebb.v1.WriteBackup
+	(*InspectBackup)(nil),         // 91: ebb.v1.InspectBackup
+	(*Restore)(nil),               // 92: ebb.v1.Restore
+	(*FindBackup)(nil),            // 93: ebb.v1.FindBackup
+	(*ReadBackup)(nil),            // 94: ebb.v1.ReadBackup
+	(*RecordRestore)(nil),         // 95: ebb.v1.RecordRestore
+	(*GetLiveRestore)(nil),        // 96: ebb.v1.GetLiveRestore
+	(*ReleaseBackups)(nil),        // 97: ebb.v1.ReleaseBackups
+	(*ListBackupFiles)(nil),       // 98: ebb.v1.ListBackupFiles
+	(*SearchBackup)(nil),          // 99: ebb.v1.SearchBackup
+	(*PurgeBackup)(nil),           // 100: ebb.v1.PurgeBackup
+	(*Erase)(nil),                 // 101: ebb.v1.Erase
+	(*ListErasures)(nil),          // 102: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 103: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 104: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 105: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 106: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 107: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 108: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 109: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 110: ebb.v1.ConfirmRecovery
+	(*Error)(nil),                 // 111: ebb.v1.Error
+	(*Permit)(nil),                // 112: ebb.v1.Permit
+	(*Span)(nil),                  // 113: ebb.v1.Span
+	(*GetResult)(nil),             // 114: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 115: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 116: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 117: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 118: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 119: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 120: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 121: ebb.v1.LookupResult
+	(*Policy)(nil),                // 122: ebb.v1.Policy
+	(*Pin)(nil),                   // 123: ebb.v1.Pin
+	(*Status)(nil),                // 124: ebb.v1.Status
+	(*NodeStatus)(nil),            // 125: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 126: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 127: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 128: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 129: ebb.v1.ControlResult
+	(*Job)(nil),                   // 130: ebb.v1.Job
+	(*JobList)(nil),               // 131: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 132: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 133: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 134: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 135: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 136: ebb.v1.SliceCount
+	(*CacheResult)(nil),           // 137: ebb.v1.CacheResult
+	(*StoredDraft)(nil),           // 138: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 139: ebb.v1.FixResult
+	(*UserList)(nil),              // 140: ebb.v1.UserList
+	(*User)(nil),                  // 141: ebb.v1.User
+	(*FreezeList)(nil),            // 142: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 143: ebb.v1.FeedList
+	(*CheckList)(nil),             // 144: ebb.v1.CheckList
+	(*IndexList)(nil),             // 145: ebb.v1.IndexList
+	(*BreakList)(nil),             // 146: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 147: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 148: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 149: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 150: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 151: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 152: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 153: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 154: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 155: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 156: ebb.v1.LiveRestore
+	(*BackupParts)(nil),           // 157: ebb.v1.BackupParts
+	(*BackupFindings)(nil),        // 158: ebb.v1.BackupFindings
+	(*PurgedFiles)(nil),           // 159: ebb.v1.PurgedFiles
+	(*Recoveries)(nil),            // 160: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 161: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 162: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3844,120 +3863,121 @@ var file_service_proto_depIdxs = []int32{
 	56,  // 52: ebb.v1.Request.use_cache:type_name -> ebb.v1.UseCache
 	57,  // 53: ebb.v1.Request.put_draft:type_name -> ebb.v1.PutDraft
 	58,  // 54: ebb.v1.Request.fix_work:type_name -> ebb.v1.FixWork
-	59,  // 55: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
-	60,  // 56: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
-	61,  // 57: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
-	62,  // 58: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
-	63,  // 59: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
-	64,  // 60: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
-	65,  // 61: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
-	66,  // 62: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
-	67,  // 63: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
-	68,  // 64: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
-	69,  // 65: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
-	70,  // 66: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
-	71,  // 67: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
-	72,  // 68: ebb.v1.Request.add_check:type_name -> ebb.v1.AddCheck
-	73,  // 69: ebb.v1.Request.remove_check:type_name -> ebb.v1.RemoveCheck
-	74,  // 70: ebb.v1.Request.clear_check:type_name -> ebb.v1.ClearCheck
-	75,  // 71: ebb.v1.Request.list_checks:type_name -> ebb.v1.ListChecks
-	76,  // 72: ebb.v1.Request.list_breaks:type_name -> ebb.v1.ListBreaks
-	77,  // 73: ebb.v1.Request.run_check:type_name -> ebb.v1.RunCheck
-	78,  // 74: ebb.v1.Request.add_index:type_name -> ebb.v1.AddIndex
-	79,  // 75: ebb.v1.Request.drop_index:type_name -> ebb.v1.DropIndex
-	80,  // 76: ebb.v1.Request.list_indexes:type_name -> ebb.v1.ListIndexes
-	81,  // 77: ebb.v1.Request.get_postings:type_name -> ebb.v1.GetPostings
-	82,  // 78: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
-	83,  // 79: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
-	84,  // 80: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
-	85,  // 81: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
-	86,  // 82: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
-	87,  // 83: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
-	88,  // 84: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
-	89,  // 85: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
-	90,  // 86: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
-	91,  // 87: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
-	92,  // 88: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
-	93,  // 89: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
-	94,  // 90: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
-	95,  // 91: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
-	96,  // 92: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
-	97,  // 93: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
-	98,  // 94: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
-	99,  // 95: ebb.v1.Request.purge_backup:type_name -> ebb.v1.PurgeBackup
-	100, // 96: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	101, // 97: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	102, // 98: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	103, // 99: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	104, // 100: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	105, // 101: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	106, // 102: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	107, // 103: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	108, // 104: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	109, // 105: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	110, // 106: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	111, // 107: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	112, // 108: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	113, // 109: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	114, // 110: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	115, // 111: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	116, // 112: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	117, // 113: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	118, // 114: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 115: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	119, // 116: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	120, // 117: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	121, // 118: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	122, // 119: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	123, // 120: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	124, // 121: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	125, // 122: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	126, // 123: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	127, // 124: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	128, // 125: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	129, // 126: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	130, // 127: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	131, // 128: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	132, // 129: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	133, // 130: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	134, // 131: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	135, // 132: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	136, // 133: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
-	137, // 134: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	138, // 135: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	139, // 136: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	140, // 137: ebb.v1.Response.user:type_name -> ebb.v1.User
-	141, // 138: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	142, // 139: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	143, // 140: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
-	144, // 141: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
-	145, // 142: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
-	146, // 143: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	105, // 144: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	147, // 145: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	148, // 146: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	149, // 147: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	150, // 148: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	151, // 149: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	152, // 150: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	153, // 151: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	154, // 152: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	155, // 153: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	156, // 154: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
-	157, // 155: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
-	158, // 156: ebb.v1.Response.purged_files:type_name -> ebb.v1.PurgedFiles
-	159, // 157: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	160, // 158: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	161, // 159: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 160: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	115, // 161: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	112, // 162: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 163: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	164, // [164:164] is the sub-list for method output_type
-	164, // [164:164] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	59,  // 55: ebb.v1.Request.check_draft:type_name -> ebb.v1.CheckDraft
+	60,  // 56: ebb.v1.Request.put_user:type_name -> ebb.v1.PutUser
+	61,  // 57: ebb.v1.Request.drop_user:type_name -> ebb.v1.DropUser
+	62,  // 58: ebb.v1.Request.list_users:type_name -> ebb.v1.ListUsers
+	63,  // 59: ebb.v1.Request.change_user:type_name -> ebb.v1.ChangeUser
+	64,  // 60: ebb.v1.Request.add_freeze:type_name -> ebb.v1.AddFreeze
+	65,  // 61: ebb.v1.Request.release_freeze:type_name -> ebb.v1.ReleaseFreeze
+	66,  // 62: ebb.v1.Request.list_freezes:type_name -> ebb.v1.ListFreezes
+	67,  // 63: ebb.v1.Request.freeze:type_name -> ebb.v1.Freeze
+	68,  // 64: ebb.v1.Request.add_feed:type_name -> ebb.v1.AddFeed
+	69,  // 65: ebb.v1.Request.remove_feed:type_name -> ebb.v1.RemoveFeed
+	70,  // 66: ebb.v1.Request.list_feeds:type_name -> ebb.v1.ListFeeds
+	71,  // 67: ebb.v1.Request.claim_feed:type_name -> ebb.v1.ClaimFeed
+	72,  // 68: ebb.v1.Request.save_feed:type_name -> ebb.v1.SaveFeed
+	73,  // 69: ebb.v1.Request.add_check:type_name -> ebb.v1.AddCheck
+	74,  // 70: ebb.v1.Request.remove_check:type_name -> ebb.v1.RemoveCheck
+	75,  // 71: ebb.v1.Request.clear_check:type_name -> ebb.v1.ClearCheck
+	76,  // 72: ebb.v1.Request.list_checks:type_name -> ebb.v1.ListChecks
+	77,  // 73: ebb.v1.Request.list_breaks:type_name -> ebb.v1.ListBreaks
+	78,  // 74: ebb.v1.Request.run_check:type_name -> ebb.v1.RunCheck
+	79,  // 75: ebb.v1.Request.add_index:type_name -> ebb.v1.AddIndex
+	80,  // 76: ebb.v1.Request.drop_index:type_name -> ebb.v1.DropIndex
+	81,  // 77: ebb.v1.Request.list_indexes:type_name -> ebb.v1.ListIndexes
+	82,  // 78: ebb.v1.Request.get_postings:type_name -> ebb.v1.GetPostings
+	83,  // 79: ebb.v1.Request.get_clocks:type_name -> ebb.v1.GetClocks
+	84,  // 80: ebb.v1.Request.step_clock:type_name -> ebb.v1.StepClock
+	85,  // 81: ebb.v1.Request.replace_keepers:type_name -> ebb.v1.ReplaceKeepers
+	86,  // 82: ebb.v1.Request.attest_dates:type_name -> ebb.v1.Doubt
+	87,  // 83: ebb.v1.Request.read_clock:type_name -> ebb.v1.ReadClock
+	88,  // 84: ebb.v1.Request.set_backup:type_name -> ebb.v1.SetBackup
+	89,  // 85: ebb.v1.Request.list_backup_jobs:type_name -> ebb.v1.ListBackupJobs
+	90,  // 86: ebb.v1.Request.write_backup:type_name -> ebb.v1.WriteBackup
+	91,  // 87: ebb.v1.Request.inspect_backup:type_name -> ebb.v1.InspectBackup
+	92,  // 88: ebb.v1.Request.restore:type_name -> ebb.v1.Restore
+	93,  // 89: ebb.v1.Request.find_backup:type_name -> ebb.v1.FindBackup
+	94,  // 90: ebb.v1.Request.read_backup:type_name -> ebb.v1.ReadBackup
+	95,  // 91: ebb.v1.Request.record_restore:type_name -> ebb.v1.RecordRestore
+	96,  // 92: ebb.v1.Request.get_live_restore:type_name -> ebb.v1.GetLiveRestore
+	97,  // 93: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
+	98,  // 94: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
+	99,  // 95: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
+	100, // 96: ebb.v1.Request.purge_backup:type_name -> ebb.v1.PurgeBackup
+	101, // 97: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	102, // 98: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	103, // 99: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	104, // 100: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	105, // 101: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	106, // 102: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	107, // 103: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	108, // 104: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	109, // 105: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	110, // 106: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	111, // 107: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	112, // 108: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	113, // 109: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	114, // 110: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	115, // 111: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	116, // 112: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	117, // 113: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	118, // 114: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	119, // 115: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 116: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	120, // 117: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	121, // 118: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	122, // 119: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	123, // 120: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	124, // 121: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	125, // 122: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	126, // 123: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	127, // 124: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	128, // 125: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	129, // 126: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	130, // 127: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	131, // 128: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	132, // 129: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	133, // 130: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	134, // 131: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	135, // 132: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	136, // 133: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	137, // 134: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
+	138, // 135: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	139, // 136: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	140, // 137: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	141, // 138: ebb.v1.Response.user:type_name -> ebb.v1.User
+	142, // 139: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	143, // 140: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	144, // 141: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	145, // 142: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
+	146, // 143: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	147, // 144: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	106, // 145: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	148, // 146: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	149, // 147: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	150, // 148: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	151, // 149: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	152, // 150: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	153, // 151: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	154, // 152: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	155, // 153: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	156, // 154: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	157, // 155: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
+	158, // 156: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
+	159, // 157: ebb.v1.Response.purged_files:type_name -> ebb.v1.PurgedFiles
+	160, // 158: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	161, // 159: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	162, // 160: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 161: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	116, // 162: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	113, // 163: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 164: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	165, // [165:165] is the sub-list for method output_type
+	165, // [165:165] is the sub-list for method input_type
+	165, // [165:165] is the sub-list for extension type_name
+	165, // [165:165] is the sub-list for extension extendee
+	0,   // [0:165] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -4048,6 +4068,7 @@ func file_service_proto_init() {
 		(*Request_UseCache)(nil),
 		(*Request_PutDraft)(nil),
 		(*Request_FixWork)(nil),
+		(*Request_CheckDraft)(nil),
 		(*Request_PutUser)(nil),
 		(*Request_DropUser)(nil),
 		(*Request_ListUsers)(nil),

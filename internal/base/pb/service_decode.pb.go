@@ -439,6 +439,13 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.FixWork).decode(d.delimited(), borrow))
+		case 3000:
+			v, ok := m.Op.(*Request_CheckDraft)
+			if !ok {
+				v = new(Request_CheckDraft)
+				m.Op = v
+			}
+			d.check(orNew(&v.CheckDraft).decode(d.delimited(), borrow))
 		case 60:
 			v, ok := m.Op.(*Request_PutUser)
 			if !ok {

@@ -557,6 +557,15 @@ func (m *Request_FixWork) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_CheckDraft) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_CheckDraft)(nil)
+	}
+	r := new(Request_CheckDraft)
+	r.CheckDraft = m.CheckDraft.CloneVT()
+	return r
+}
+
 func (m *Request_PutUser) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_PutUser)(nil)
@@ -4099,6 +4108,29 @@ func (m *Request_GetPostings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_CheckDraft) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_CheckDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CheckDraft != nil {
+		size, err := m.CheckDraft.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbb
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7024,6 +7056,18 @@ func (m *Request_GetPostings) SizeVT() (n int) {
 	_ = l
 	if m.GetPostings != nil {
 		l = m.GetPostings.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_CheckDraft) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CheckDraft != nil {
+		l = m.CheckDraft.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

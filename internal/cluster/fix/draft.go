@@ -213,23 +213,30 @@ func (d *draft) order() {
 	}
 }
 
-// checkWithin refuses a draft that reaches outside its fix, whose spans are what its user's rights were checked for.
+// checkWithin refuses a draft that reaches outside its fix. Whoever may see the fix's spans can read the refusal, so it quotes no key.
 func (d *draft) checkWithin(s Spec) error {
-	all := s.named()
-	for i, t := range d.txns {
-		var problem string
-		if t.ReadAt < s.To || t.ReadAt > s.Fix.At {
-			problem = "was read outside the fix's times"
-		} else if j := slices.IndexFunc(t.snapshot, func(span *pb.Span) bool { return !keys.Covers(all, span) }); j >= 0 {
-			problem = fmt.Sprintf("names %s, which is outside the fix's keys", keys.Format(t.snapshot[j]))
-		} else if j := slices.IndexFunc(t.Writes, func(w *pb.Write) bool { return !keys.Has(all, w.Key) }); j >= 0 {
-			problem = fmt.Sprintf("writes %.200q, which is outside the fix's keys", t.Writes[j].Key)
-		}
-		if problem != "" {
-			return pb.Errorf(pb.Code_INVALID, "transaction %d of the draft %s", i+1, problem)
-		}
+	if !d.liesIn(s.named()) {
+		return pb.Errorf(pb.Code_INVALID, "the draft names a key that is outside the fix's keys")
+	} else if i := slices.IndexFunc(d.txns, func(t draftTxn) bool { return t.ReadAt < s.To || t.ReadAt > s.Fix.At }); i >= 0 {
+		return pb.Errorf(pb.Code_INVALID, "transaction %d of the draft was read outside the fix's times", i+1)
 	}
 	return nil
+}
+
+// liesIn reports whether a set has every key that the draft reads or writes.
+func (d *draft) liesIn(set []*pb.Span) bool {
+	outside := keys.Subtract([]*pb.Span{keys.All()}, set)
+	return !slices.ContainsFunc(d.scans, func(scan draftRead) bool { return len(keys.Overlapping(outside, scan.Span)) > 0 }) &&
+		!slices.ContainsFunc(outside, func(gap *pb.Span) bool {
+			points := d.pointsFrom(gap.Start)
+			return len(d.within(gap)) > 0 || len(points) > 0 && keys.Below(points[0].Start, gap.End)
+		})
+}
+
+// pointsFrom returns the reads of single keys from one on.
+func (d *draft) pointsFrom(key []byte) []draftRead {
+	i, _ := slices.BinarySearchFunc(d.points, key, func(r draftRead, key []byte) int { return bytes.Compare(r.Start, key) })
+	return d.points[i:]
 }
 
 // scanned reports whether a transaction has read a span that meets a set.

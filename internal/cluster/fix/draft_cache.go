@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/base/text"
@@ -43,6 +44,19 @@ func (e *Env) holdDraftOf(ctx context.Context, s Spec) (*draft, func(), error) {
 		}
 	}
 	return d, release, err
+}
+
+// CheckDraft serves that request.
+func (e *Env) CheckDraft(ctx context.Context, req *pb.CheckDraft) error {
+	d, release, err := e.holdDraft(ctx, req.Draft)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if !d.liesIn(keys.Normalize(req.Spans)) {
+		return pb.Errorf(pb.Code_DENIED, "the draft names other keys")
+	}
+	return nil
 }
 
 // holdDraft returns a draft, which counts towards the node's memory until some time after it is released.

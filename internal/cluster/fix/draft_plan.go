@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sort"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -123,7 +122,7 @@ func (d *draftPlan) note(c *pb.KeyChange) {
 			d.whys[txn] = why
 		}
 	}
-	points := d.points[sort.Search(len(d.points), func(i int) bool { return bytes.Compare(d.points[i].Start, span.Start) >= 0 }):]
+	points := d.pointsFrom(span.Start)
 	for i := 0; i < len(points) && keys.Below(points[i].Start, span.End); i++ {
 		overwritten(points[i].txn, points[i].Start, c.Last, d.txns[points[i].txn].since)
 	}

@@ -14,6 +14,9 @@ func init() {
 		stored, err := fix.PutDraft(ctx, m.records, req.User, req.GetPutDraft())
 		return &pb.Response{Result: &pb.Response_Draft{Draft: stored}}, err
 	})
+	serveInTask[pb.Request_CheckDraft](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
+		return new(pb.Response), m.jobs.Fixes().CheckDraft(ctx, req.GetCheckDraft())
+	})
 	serveInTask[pb.Request_FixWork](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		result, err := m.jobs.Fixes().Work(ctx, req.GetFixWork())
 		return &pb.Response{Result: &pb.Response_FixResult{FixResult: result}}, err

@@ -2,6 +2,7 @@ package auth
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -22,7 +23,7 @@ func checkRewind(u *User, req *pb.Request) error {
 	return err
 }
 
-// checkPreview leaves the keys that are left to passPreview.
+// checkPreview leaves the keys that are left to vetPreview.
 func checkPreview(u *User, req *pb.Request) error {
 	p := req.GetPreviewRewind()
 	if p.GetFix().GetRestore() != nil {
@@ -75,18 +76,11 @@ func vetCancel(u *User, req *pb.Request, node asker) (*pb.Response, error) {
 	return u.withoutOutside(passIfMayTouch(u, req.GetCancelRewind().GetId(), node, pb.Grant_REWIND))
 }
 
-func vetPreview(u *User, req *pb.Request, node asker) (*pb.Response, error) {
-	return u.withoutOutside(passPreview(u, req.GetPreviewRewind(), node))
-}
-
 // withoutOutside hides what an answer says of keys outside its rewind's spans, over all of which u has a right.
 func (u *User) withoutOutside(resp *pb.Response, err error) (*pb.Response, error) {
 	if job := resp.GetJob(); job != nil {
 		resp = resp.CloneVT()
 		resp.Result = &pb.Response_Job{Job: u.shown(job, job.Spans, true)}
-	} else if resp.GetPreview().GetAccount() != nil {
-		resp = resp.CloneVT()
-		u.hideOutside(resp.GetPreview().Account)
 	}
 	return resp, err
 }
@@ -151,6 +145,8 @@ func (u *User) shown(job *pb.Job, spans []*pb.Span, allSpans bool) *pb.Job {
 	job.Narrowing, job.Drift, job.FixAccount, job.Progress = nil, nil, nil, nil
 	if job.Fix.GetSet() != nil { // its expressions may quote any of its keys
 		job.Fix.Source = &pb.Fix_Set{Set: new(pb.FixSet)}
+	} else if job.Fix.GetDraft() != nil { // its digest would confirm a guess at the other part
+		job.Fix.Source = &pb.Fix_Draft{Draft: &pb.Draft{Digest: make([]byte, sha256.Size), Bytes: 1}}
 	}
 	job.Spans = keys.Subtract(spans, hidden)
 	job.List = nil // it counts keys that u may not see

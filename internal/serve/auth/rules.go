@@ -106,6 +106,23 @@ func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) err
 		return err
 	}
 	req.User = u.Name
+	d := draftUsedBy(req)
+	if d == nil {
+		u.answer(rule, req, next, done)
+		return nil
+	}
+	go func() {
+		if err := u.needDraft(d, asker{next, req}); err != nil {
+			done(&pb.Response{Id: req.Id, Error: pb.AsError(err)})
+		} else {
+			u.answer(rule, req, next, done)
+		}
+	}()
+	return nil
+}
+
+// answer serves a request that u may make.
+func (u *User) answer(rule rule, req *pb.Request, next Handler, done func(*pb.Response)) {
 	switch {
 	case rule.vet != nil:
 		go func() {
@@ -129,7 +146,6 @@ func (u *User) serve(req *pb.Request, next Handler, done func(*pb.Response)) err
 	default:
 		next(req, done)
 	}
-	return nil
 }
 
 func anyUser(*User, *pb.Request) error { return nil }
@@ -194,7 +210,11 @@ func checkPage(u *User, req *pb.Request) error {
 	return cmp.Or(u.Need(right, page.GetSpans()...), u.Need(right, page.GetPlan().GetPremises().GetAbout()...))
 }
 
+// checkInstant also lets whoever may rewind the keys ask for a timestamp, since a revert begins with one.
 func checkInstant(u *User, req *pb.Request) error {
+	if u.Can(pb.Grant_REWIND, req.GetInstant().GetSpans()...) {
+		return nil
+	}
 	return u.Need(pb.Grant_READ, req.GetInstant().GetSpans()...)
 }
 

@@ -160,7 +160,7 @@ func keyed(spans []*pb.Span) map[*pb.Request][]pb.Grant_Right {
 		request(&pb.Get{Keys: ks}):                                                                                   readers,
 		request(&pb.Get{Keys: ks, At: past}):                                                                         historians,
 		request(&pb.Get{Keys: ks, Claim: new(pb.Claim)}):                                                             nil, // needs two
-		request(&pb.Instant{Spans: spans}):                                                                           readers,
+		request(&pb.Instant{Spans: spans}):                                                                           {read, history, rewind},
 		request(&pb.Page{Spans: spans, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}):                                 readers,
 		request(&pb.Page{Spans: spans, At: past, Query: &pb.Page_Rows{Rows: &pb.RowsQuery{}}}):                       historians,
 		request(&pb.Page{Spans: spans, Query: new(pb.Page_History)}):                                                 historians,
