@@ -15,7 +15,14 @@ func (r *afterRewind) readFix(p *page) (err error) {
 	if r.Fix == nil || r.Fix.GetDraft() != nil {
 		return nil
 	}
-	r.fixer, err = p.newFixer(&pb.FixQuery{Fix: r.Fix, To: r.To, Rule: r.Rule}, r.exceptions.Has)
+	q, rows := &pb.FixQuery{Fix: r.Fix, To: r.To, Rule: r.Rule}, p.request.GetRows()
+	r.fixer, err = p.newFixer(q, r.exceptions.Has)
+	// A fixer that cannot hold all the span deletes takes the first, and ends the page. In reverse, the page needs the last.
+	for err == nil && p.end != nil && rows.GetReverse() && rows.Lookup == nil {
+		r.start, p.end = p.end, nil
+		p.request = &pb.Page{Spans: keys.Clip(p.request.Spans, &pb.Span{Start: r.start}), At: p.request.At, Limit: p.request.Limit, Query: p.request.Query}
+		r.fixer, err = p.newFixer(q, r.exceptions.Has)
+	}
 	return err
 }
 
@@ -50,14 +57,20 @@ func (p *page) eachAfter(r *afterRewind, w mvcc.Walk, visit func(key []byte, c *
 		direction = -1
 		slices.Reverse(pending)
 	}
-	var declined []byte
+	// Of the keys that only the draft has, declined is the one that visit did not take, and taken is the last that it did.
+	var declined, taken []byte
 	// catchUp visits the pending keys that come before one, or all of them if it is nil.
 	catchUp := func(next []byte) bool {
 		for ; len(pending) > 0 && declined == nil; pending = pending[1:] {
 			key := pending[0].Key
 			if order := direction * bytes.Compare(key, next); next != nil && order > 0 {
 				break
-			} else if (next == nil || order < 0) && !visit(key, nil) {
+			} else if next != nil && order == 0 {
+				continue
+			}
+			if visit(key, nil) {
+				taken = key
+			} else {
 				declined = key
 			}
 		}
@@ -68,6 +81,12 @@ func (p *page) eachAfter(r *afterRewind, w mvcc.Walk, visit func(key []byte, c *
 	})
 	if err != nil || r.err != nil {
 		return cmp.Or(err, r.err)
+	}
+	switch resume := p.result.Resume; {
+	case resume == nil && r.start != nil:
+		p.endAt(r.start)
+	case resume != nil && w.Reverse && taken != nil && keys.Below(taken, resume): // the pass knows only of the last stored key
+		p.endAt(taken)
 	}
 	if resume := p.result.Resume; resume != nil { // the page answers for the keys below it, or in reverse for the others
 		pending = slices.DeleteFunc(pending, func(d *pb.Write) bool { return bytes.Compare(d.Key, resume) < 0 == w.Reverse })

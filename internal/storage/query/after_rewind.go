@@ -23,6 +23,8 @@ type afterRewind struct {
 	// fixer is set for a fix other than a draft, and err is its failure.
 	fixer fixer
 	err   error
+	// start, if set, is the lowest key that a reverse page may reach, since the fixer lacks the span deletes below it.
+	start []byte
 }
 
 func (p *page) afterRewind(a *pb.AfterRewind) (*afterRewind, error) {

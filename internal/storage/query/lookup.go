@@ -69,7 +69,7 @@ func (p *page) lookUp(q *pb.RowsQuery) error {
 		p.Bytes = min(p.Bytes, int(q.Lookup.Bytes))
 	}
 	segment, end := p.reader.Segment(q.Lookup.On, p.request.Spans[0].Start)
-	if len(end) > 0 && keys.Below(end, keys.Hull(p.request.Spans).End) {
+	if len(end) > 0 && keys.Below(end, keys.Hull(p.spans()).End) {
 		p.end = end
 	}
 	if !l.canFollow(segment) {
