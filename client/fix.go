@@ -316,7 +316,12 @@ func (f Fixes) Start(ctx context.Context, plan FixPlan) (Rewind, error) {
 			return Rewind{}, err
 		}
 	}
-	return f.c.plans().start(ctx, p.start)
+	r, err := f.c.plans().start(ctx, p.start)
+	// The node lets a token's snapshot differ, since a plan without one takes a later one each time.
+	if err == nil && plan.At.wire() != 0 && r.Fix != nil && r.Fix.Plan.At != p.plan.At {
+		return Rewind{}, errorf(ErrConflict, "the token has already started fix %d, which has another snapshot, so its plan is not this one; nothing was started", r.ID)
+	}
+	return r, err
 }
 
 // await waits for as long as the cluster answers, since a large fix takes longer than any one request may.

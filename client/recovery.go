@@ -131,8 +131,13 @@ func (c *Client) ConfirmBackups(ctx context.Context, urls ...string) error {
 	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Backups: true, Urls: urls})
 }
 
-// ConfirmResends says that no transaction that a recovery has cut will be sent again. It is needed only if the recovery's gaps
-// begin before an upgrade from release 0.5.0 or earlier, and an error then asks for it.
+// ConfirmChecks says that the checks are as they should be. After a recovery of the meta range, those from before it freeze nobody until then.
+func (c *Client) ConfirmChecks(ctx context.Context) error {
+	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Checks: true})
+}
+
+// ConfirmResends says that no transaction that a recovery has cut, and no repair whose record it has lost, will be sent again.
+// An error asks for it where that is needed.
 func (c *Client) ConfirmResends(ctx context.Context) error {
 	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Resends: true})
 }

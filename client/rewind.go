@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
@@ -236,10 +235,6 @@ func (c *Client) StartRewind(ctx context.Context, plan RewindPlan) (Rewind, erro
 
 func (c planner) start(ctx context.Context, start *pb.StartRewind) (Rewind, error) {
 	req := &pb.Request{Op: &pb.Request_StartRewind{StartRewind: start}}
-	// The token lets any node recognize a retry.
-	if len(start.Token) == 0 {
-		start.Token = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.rt.Uint64()), c.rt.Uint64())
-	}
 	ctx, cancel := c.bounded(ctx)
 	defer cancel()
 	if newest, given := ctx.Value(newestKey{}).(uint64); given {
@@ -254,6 +249,9 @@ func (c planner) start(ctx context.Context, start *pb.StartRewind) (Rewind, erro
 		start.Ticket = relay.Held
 	}
 	for {
+		if s := req.GetStartRewind(); len(s.Token) == 0 && s.Ticket != 0 { // the token lets any node recognize a retry
+			s.Token = pb.TokenFor(s.Ticket, c.rt.Uint64())
+		}
 		resp, err := c.ask(ctx, req)
 		if resp.GetTicket() == 0 {
 			return rewindOf(resp.GetJob()), err

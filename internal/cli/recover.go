@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
+	"github.com/ebbkv/ebb/internal/cluster/recovery"
 	"github.com/ebbkv/ebb/internal/ui/result"
 )
 
@@ -157,8 +158,8 @@ func (a adminCommands) printRecovery(r client.Recovery) error {
 	}
 	printUnconfirmed(a.app, r)
 	if r.Meta != nil {
-		a.printf("The meta range lacks any later change that only the lost nodes had heard of. " +
-			"Afterwards, check `ebb users`, `ebb settings`, `ebb pin`, `ebb freeze`, `ebb feeds` and `ebb erasures`.")
+		a.printf("The meta range lacks any later change that only the lost nodes had heard of. Afterwards, look at `%s`.", strings.Join(recovery.Listings, "`, `"))
+		a.printf("Checks then freeze nobody until you have seen that none is missing or has come back: %s", a.command("ranges", "confirm", "checks"))
 		a.printf("Erasures, and the expiry of backups, then wait until you have named the URLs of all backups: %s", a.command("ranges", "confirm", "backups")+" [URL...]")
 	}
 	if r.SuspendedUsers {

@@ -8,14 +8,16 @@ import (
 
 func confirmRecoveryCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "confirm users | resends | backups [URL...]",
+		Use:   "confirm users | checks | resends | backups [URL...]",
 		Short: "Vouch for what a recovery could not know",
 		Long: `Vouch for what a recovery could not know.
 
 With "users", say that ebb users shows no user, right or token that was revoked. If a recovery or a restore suspended them, they work again.
 
-With "resends", say that no transaction that it has cut will be sent again. Only an error asks for this, if a gap begins
-before an upgrade, since the writes of old releases cannot be recognized without their receipts.
+With "checks", say that ebb check lists the right ones. Those from before the recovery then freeze writers again.
+
+With "resends", say that no transaction that it has cut, and no repair whose record it has lost, will be sent again.
+Only an error asks for this, where a request cannot be told from such a one.
 
 With "backups", name every URL that has backups of this cluster, or none if there is none. Erasures wait for that, since a
 restore from a URL that they missed would give the erased data. URLs that the cluster already knows stay known.
@@ -28,12 +30,14 @@ Old backups then expire again, so first check that ebb backup shows the right --
 			switch {
 			case args[0] == "users" && len(args) == 1:
 				err = a.client.ConfirmUsers(ctx)
+			case args[0] == "checks" && len(args) == 1:
+				err = a.client.ConfirmChecks(ctx)
 			case args[0] == "resends" && len(args) == 1:
 				err = a.client.ConfirmResends(ctx)
 			case args[0] == "backups":
 				err = a.client.ConfirmBackups(ctx, args[1:]...)
 			default:
-				err = exitf(exitUsage, `give "users", "resends", or "backups" and their URLs`)
+				err = exitf(exitUsage, `give "users", "checks", "resends", or "backups" and their URLs`)
 			}
 			if err != nil {
 				return err

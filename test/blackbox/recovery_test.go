@@ -95,6 +95,7 @@ func TestRecoveryReportsAllThatIsLost(t *testing.T) {
 	}
 	s.wantWholeAfterwards(shelves)
 	s.must(s.Admin.ConfirmBackups(s.ctx))
+	s.must(s.Admin.ConfirmChecks(s.ctx))
 	s.await(s.tidy)
 }
 

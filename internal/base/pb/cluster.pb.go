@@ -152,32 +152,34 @@ const (
 	Problem_BACKUPS_UNCONFIRMED     Problem_Kind = 18
 	Problem_TIMEKEEPERS_UNAVAILABLE Problem_Kind = 130
 	Problem_BACKUP_LATE             Problem_Kind = 240
+	Problem_CHECKS_UNCONFIRMED      Problem_Kind = 3900
 )
 
 // Enum value maps for Problem_Kind.
 var (
 	Problem_Kind_name = map[int32]string{
-		0:   "RANGE_UNAVAILABLE",
-		1:   "NODE_DOWN",
-		2:   "DISK_FULL",
-		3:   "UNDER_REPLICATED",
-		4:   "NODE_SLOW",
-		5:   "REWIND_STUCK",
-		6:   "CLOSED_LAG",
-		7:   "CLOCK_OFFSET",
-		8:   "COLLECTION_HELD",
-		9:   "VERSION_HELD",
-		10:  "COPY_FAILING",
-		11:  "DECOMMISSION_STUCK",
-		12:  "FREEZE_UNFINISHED",
-		13:  "FRAGILE",
-		14:  "LINK_FAILING",
-		15:  "CERTIFICATE_EXPIRING",
-		16:  "RANGE_ABANDONED",
-		17:  "USERS_SUSPENDED",
-		18:  "BACKUPS_UNCONFIRMED",
-		130: "TIMEKEEPERS_UNAVAILABLE",
-		240: "BACKUP_LATE",
+		0:    "RANGE_UNAVAILABLE",
+		1:    "NODE_DOWN",
+		2:    "DISK_FULL",
+		3:    "UNDER_REPLICATED",
+		4:    "NODE_SLOW",
+		5:    "REWIND_STUCK",
+		6:    "CLOSED_LAG",
+		7:    "CLOCK_OFFSET",
+		8:    "COLLECTION_HELD",
+		9:    "VERSION_HELD",
+		10:   "COPY_FAILING",
+		11:   "DECOMMISSION_STUCK",
+		12:   "FREEZE_UNFINISHED",
+		13:   "FRAGILE",
+		14:   "LINK_FAILING",
+		15:   "CERTIFICATE_EXPIRING",
+		16:   "RANGE_ABANDONED",
+		17:   "USERS_SUSPENDED",
+		18:   "BACKUPS_UNCONFIRMED",
+		130:  "TIMEKEEPERS_UNAVAILABLE",
+		240:  "BACKUP_LATE",
+		3900: "CHECKS_UNCONFIRMED",
 	}
 	Problem_Kind_value = map[string]int32{
 		"RANGE_UNAVAILABLE":       0,
@@ -201,6 +203,7 @@ var (
 		"BACKUPS_UNCONFIRMED":     18,
 		"TIMEKEEPERS_UNAVAILABLE": 130,
 		"BACKUP_LATE":             240,
+		"CHECKS_UNCONFIRMED":      3900,
 	}
 )
 
@@ -3255,12 +3258,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xa2\x04\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xbb\x04\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xa8\x03\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xc1\x03\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -3284,7 +3287,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fUSERS_SUSPENDED\x10\x11\x12\x17\n" +
 	"\x13BACKUPS_UNCONFIRMED\x10\x12\x12\x1c\n" +
 	"\x17TIMEKEEPERS_UNAVAILABLE\x10\x82\x01\x12\x10\n" +
-	"\vBACKUP_LATE\x10\xf0\x01\"\xca\a\n" +
+	"\vBACKUP_LATE\x10\xf0\x01\x12\x17\n" +
+	"\x12CHECKS_UNCONFIRMED\x10\xbc\x1e\"\xca\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
 	"\breplicas\x18\x01 \x01(\rR\breplicas\x12\x18\n" +

@@ -212,8 +212,10 @@ type ConfirmRecovery struct {
 	// The cluster has backups only at the URLs that it knows, and at these.
 	Backups bool     `protobuf:"varint,2,opt,name=backups,proto3" json:"backups,omitempty"`
 	Urls    []string `protobuf:"bytes,3,rep,name=urls,proto3" json:"urls,omitempty"`
-	// No write from before Settings.untraced_until will be sent again.
-	Resends       bool `protobuf:"varint,1680,opt,name=resends,proto3" json:"resends,omitempty"`
+	// No write from before Settings.untraced_until, and no start of a job whose record was lost, will be sent again.
+	Resends bool `protobuf:"varint,1680,opt,name=resends,proto3" json:"resends,omitempty"`
+	// The checks are as they should be.
+	Checks        bool `protobuf:"varint,3900,opt,name=checks,proto3" json:"checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +274,13 @@ func (x *ConfirmRecovery) GetUrls() []string {
 func (x *ConfirmRecovery) GetResends() bool {
 	if x != nil {
 		return x.Resends
+	}
+	return false
+}
+
+func (x *ConfirmRecovery) GetChecks() bool {
+	if x != nil {
+		return x.Checks
 	}
 	return false
 }
@@ -1299,12 +1308,13 @@ const file_recovery_proto_rawDesc = "" +
 	"\apreview\x18\x04 \x01(\bR\apreview\x12\x12\n" +
 	"\x04call\x18\x05 \x01(\x06R\x04call\x12\x15\n" +
 	"\x05probe\x18\xd1\x04 \x01(\bR\x05probe\"\x10\n" +
-	"\x0eListRecoveries\"p\n" +
+	"\x0eListRecoveries\"\x89\x01\n" +
 	"\x0fConfirmRecovery\x12\x14\n" +
 	"\x05users\x18\x01 \x01(\bR\x05users\x12\x18\n" +
 	"\abackups\x18\x02 \x01(\bR\abackups\x12\x12\n" +
 	"\x04urls\x18\x03 \x03(\tR\x04urls\x12\x19\n" +
-	"\aresends\x18\x90\r \x01(\bR\aresends\"n\n" +
+	"\aresends\x18\x90\r \x01(\bR\aresends\x12\x17\n" +
+	"\x06checks\x18\xbc\x1e \x01(\bR\x06checks\"n\n" +
 	"\n" +
 	"Recoveries\x120\n" +
 	"\n" +

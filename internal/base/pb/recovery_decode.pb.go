@@ -57,6 +57,8 @@ func (m *ConfirmRecovery) decode(data []byte, borrow bool) error {
 			m.Urls = append(m.Urls, d.string())
 		case 1680:
 			m.Resends = d.varint() != 0
+		case 3900:
+			m.Checks = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -68,6 +68,7 @@ func (m *ConfirmRecovery) CloneVT() *ConfirmRecovery {
 	r.Users = m.Users
 	r.Backups = m.Backups
 	r.Resends = m.Resends
+	r.Checks = m.Checks
 	if rhs := m.Urls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -594,6 +595,20 @@ func (m *ConfirmRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Checks {
+		i--
+		if m.Checks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Resends {
 		i--
@@ -1727,6 +1742,9 @@ func (m *ConfirmRecovery) SizeVT() (n int) {
 	}
 	if m.Resends {
 		n += 3
+	}
+	if m.Checks {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n

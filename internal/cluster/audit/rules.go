@@ -115,7 +115,7 @@ func init() {
 			when(r.GetAllowEmpty(), "allow empty"), nodes("lost", r.GetLost()...))
 	})
 	logChange[pb.Request_ConfirmRecovery]((*pb.Request).GetConfirmRecovery, func(c *pb.ConfirmRecovery) change {
-		details := []string{when(c.GetUsers(), "users"), when(c.GetBackups(), "backups"), when(c.GetResends(), "resends")}
+		details := []string{when(c.GetUsers(), "users"), when(c.GetBackups(), "backups"), when(c.GetResends(), "resends"), when(c.GetChecks(), "checks")}
 		for _, url := range c.GetUrls() {
 			details = append(details, place(url))
 		}

@@ -168,6 +168,10 @@ func recordFreeze(tx *meta.Tx, c *pb.Check, w *pb.CheckProgress_Writer) error {
 		w.FreezeError = fmt.Sprintf("user %q no longer has the rewind right over the check's keys", c.Owner)
 		return err
 	}
+	if unconfirmed, err := isUnconfirmed(tx, c); unconfirmed || err != nil {
+		w.FreezeError = "the check may have been removed just before a recovery; " + confirmAdvice
+		return err
+	}
 	t := w.Tally
 	add := &pb.AddFreeze{Name: freezeName(c, t), Spans: c.Spans, Ttl: c.FreezeFor, Filter: &pb.Filter{Untagged: t.Tag == ""}}
 	if t.Tag != "" {

@@ -51,7 +51,8 @@ func (m *member) adoptJobs(ctx context.Context) ([]*pb.Problem, error) {
 	stuck, err := m.jobs.Adopt(ctx)
 	late, backupErr := m.backups.Adopt(ctx)
 	unconfirmed, readErr := m.backups.Unconfirmed(ctx)
-	return slices.Concat(stuck, late, unconfirmed), cmp.Or(err, backupErr, readErr)
+	checks, checksErr := m.checks.Unconfirmed(ctx)
+	return slices.Concat(stuck, late, unconfirmed, checks), cmp.Or(err, backupErr, readErr, checksErr)
 }
 
 func (n *Node) inspectBackup(ctx context.Context, req *pb.Request) (*pb.Response, error) {

@@ -39,7 +39,7 @@ func (l *lab) recover(c *client.Client, opts client.RecoverOptions) client.Recov
 		few := len(slices.DeleteFunc(s.Nodes, func(n client.NodeStatus) bool { return !n.Live })) < 3
 		if left := slices.DeleteFunc(s.Problems, func(p client.Problem) bool {
 			return few && (p.Kind == "fragile" || p.Kind == "under_replicated") ||
-				r.Meta != nil && p.Kind == "backups_unconfirmed" || r.SuspendedUsers && p.Kind == "users_suspended"
+				r.Meta != nil && (p.Kind == "backups_unconfirmed" || p.Kind == "checks_unconfirmed") || r.SuspendedUsers && p.Kind == "users_suspended"
 		}); len(left) > 0 {
 			return fmt.Errorf("status has %v", left)
 		}
@@ -146,6 +146,7 @@ func TestRecoveryOfMostNodes(t *testing.T) {
 					l.expect(c, "0", "good")
 
 					l.must(c.ConfirmBackups(ctx))
+					l.must(c.ConfirmChecks(ctx))
 					l.add(2, addresses(machines)...)
 					l.within(time.Minute, func() error {
 						if s := l.status(c); len(s.Problems) > 0 || len(s.Nodes) < size.nodes+2 {

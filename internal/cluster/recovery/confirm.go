@@ -1,11 +1,14 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/cluster/backup"
+	"github.com/ebbkv/ebb/internal/cluster/check"
 	"github.com/ebbkv/ebb/internal/cluster/meta"
+	"github.com/ebbkv/ebb/internal/cluster/rewind"
 )
 
 // Confirm reopens what a recovery of the meta range has left closed. It refuses a URL that has no backup of this cluster, as a mistyped one,
@@ -27,9 +30,12 @@ func (s *Service) Confirm(ctx context.Context, call *pb.Call, c *pb.ConfirmRecov
 			}
 		}
 		if c.Resends {
-			if err := tx.ConfirmResends(); err != nil {
+			if err := cmp.Or(tx.ConfirmResends(), rewind.ConfirmResends(tx)); err != nil {
 				return err
 			}
+		}
+		if c.Checks {
+			check.Confirm(tx)
 		}
 		if c.Users {
 			return tx.ConfirmUsers()

@@ -6,19 +6,30 @@ import (
 	"go/token"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
 
-// sources says, for each constant that names a kind of the meta range's records, where a rebuilt range gets its later changes.
-// The tests of recoveries in cluster/node check that it does, and docs/lost-ranges.md tells the operator.
+// sources says, for each constant that names a kind of the meta range's records, why a rebuilt range does not take a lost one for absent.
+// Either one of Listings shows the kind to an operator, or nothing rests on its lost changes.
+// The tests of recoveries in cluster/node check that, and docs/lost-ranges.md tells the operator.
 var sources = map[string]string{
-	"the newest reading, of the nodes or the backup": `meta.settingsKey meta.doubtsKey meta.pinPrefix meta.userPrefix meta.unrestoredPrefix
-		meta.auditEntryPrefix meta.auditCallPrefix meta.recoveryPrefix rewind.spansPrefix rewind.tokenPrefix rewind.listRecordPrefix rewind.listPiecePrefix check.BackedUp`,
-	"all that any source has": `meta.nodePrefix meta.epochKey meta.erasedKey meta.erasurePrefix meta.horizonKey meta.nextRangeKey meta.skippedKey
-		freeze.BackedUp rewind.jobPrefix rewind.lastIDKey`,
-	"an operator, who is asked":          `backup.usedPrefix backup.forgottenPrefix backup.jobPrefix meta.feedPrefix`,
-	"the recovery, which writes it anew": `backup.unconfirmedKey meta.forgottenKey meta.abandonedKey meta.seededByKey meta.beganKey meta.pacedKey`,
+	"ebb users":    `meta.userPrefix`,
+	"ebb settings": `meta.settingsKey meta.doubtsKey meta.unrestoredPrefix`,
+	"ebb pin":      `meta.pinPrefix`,
+	"ebb freeze":   `freeze.BackedUp`,
+	"ebb check":    `check.BackedUp`,
+	"ebb feeds":    `meta.feedPrefix`,
+	"ebb backup":   `backup.usedPrefix backup.forgottenPrefix backup.jobPrefix`,
+	"ebb erasures": `meta.erasedKey meta.erasurePrefix`,
+	"ebb rewinds":  `rewind.jobPrefix rewind.spansPrefix rewind.listRecordPrefix rewind.listPiecePrefix`,
+	"ebb nodes":    `meta.nodePrefix`,
+	"ebb audit":    `meta.auditEntryPrefix meta.auditCallPrefix`,
+
+	"a request that may have had one is refused":       `rewind.tokenPrefix`,
+	"it only grows, and takes all that any source has": `meta.epochKey meta.horizonKey meta.nextRangeKey meta.skippedKey rewind.lastIDKey`,
+	"the recovery, which writes it anew":               `meta.recoveryPrefix rewind.lostTokenPrefix check.unconfirmedKey backup.unconfirmedKey meta.forgottenKey meta.abandonedKey meta.seededByKey meta.beganKey meta.pacedKey`,
 	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats backup.holdPrefix backup.expiredPrefix backup.purgePrefix
 		meta.hidingWaitsKey meta.purgingWaitsKey meta.confirmedKey meta.tickedKey meta.restoreKey meta.receiptPrefix meta.receiptFloorKey
 		rewind.beats rewind.priorityPrefix rewind.ticketPrefix node.formTicketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix
@@ -28,7 +39,10 @@ var sources = map[string]string{
 
 func TestEveryKindOfRecordHasASource(t *testing.T) {
 	declared := keyConstants(t)
-	for _, names := range sources {
+	for source, names := range sources {
+		if strings.HasPrefix(source, "ebb ") && !slices.Contains(Listings, source) {
+			t.Errorf("a recovery does not tell its operator to look at `%s`", source)
+		}
 		for name := range strings.FieldsSeq(names) {
 			if !declared[name] {
 				t.Errorf("%s is listed twice, or no longer exists", name)

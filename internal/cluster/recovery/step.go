@@ -95,6 +95,7 @@ func (s *Service) rebuildMeta(ctx context.Context, from *pb.RebuildMeta) error {
 			return nil, err
 		}
 		backup.Rebuild(b, from.Backup)
+		check.Rebuild(b, from.Recovery)
 		return b.Finish(from, backedUp)
 	})
 }

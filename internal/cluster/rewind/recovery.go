@@ -21,7 +21,7 @@ const (
 )
 
 // RebuildingReads returns the prefixes of the records that Rebuild needs.
-func RebuildingReads() []string { return []string{jobPrefix, lastIDKey, string(beats)} }
+func RebuildingReads() []string { return []string{jobPrefix, lastIDKey, string(beats), ticketPrefix} }
 
 // Rebuild settles the jobs of a meta range that may have lost its latest records, and notes them in the recovery.
 //
@@ -65,6 +65,9 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 			noteRunning(b.Tx, job)
 		}
 	}
+	for _, ticket := range b.List(ticketPrefix) { // it may have been used since
+		b.Tx.Delete(ticket.Key)
+	}
 	b.Tx.Put(lastIDKey, encodeID(last+skippedIDs))
 	return nil
 }
@@ -99,6 +102,9 @@ func settle(tx *meta.Tx, job *pb.Job, commit *pb.RewindCommit, r *pb.Recovery) {
 	if commit != nil {
 		job.Phase, job.Detail, job.At, job.Attempt, job.Requested = pb.Job_DONE, "", commit.At, commit.Attempt, min(job.Requested, commit.At)
 		r.FoundRewinds = append(r.FoundRewinds, job.Id)
+		if job.SpanCount == 0 {
+			tx.Put(keyOf(lostTokenPrefix, job.Id), nil)
+		}
 	} else {
 		job.Phase, job.Detail = pb.Job_CANCELLED, "the meta range was recovered before this rewind reached any range"
 		r.CancelledRewinds = append(r.CancelledRewinds, job.Id)

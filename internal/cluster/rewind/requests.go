@@ -164,7 +164,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 		if err := useTicket(tx, req.Ticket); err != nil {
 			return err
 		}
-		if err := checkNewest(tx, req.IfNewest); err != nil {
+		if err := cmp.Or(checkUnsent(tx, req), checkNewest(tx, req.IfNewest)); err != nil {
 			return err
 		}
 		job, err = j.record(ctx, tx, plan, func() (uint64, error) {

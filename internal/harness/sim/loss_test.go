@@ -258,7 +258,8 @@ func (l *loss) requireHealth(victims, rest []*machine) {
 	}
 	l.eventually("health", func() error {
 		l.trustBeside(lost, rest)
-		if err := errors.Join(l.admin.client.ConfirmUsers(context.Background()), l.admin.client.ConfirmBackups(context.Background())); err != nil {
+		c, ctx := l.admin.client, context.Background()
+		if err := errors.Join(c.ConfirmUsers(ctx), c.ConfirmBackups(ctx), c.ConfirmChecks(ctx)); err != nil {
 			return err
 		}
 		status, err := l.admin.client.Status(context.Background())
