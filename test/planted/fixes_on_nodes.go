@@ -11,6 +11,12 @@ func init() {
 		{name: "fix: a range stages any key", unit: "TestRangeRefusesAPlanThatWritesALeftKey", unitIn: "harness/sim", edits: []edit{
 			{"kv/replica.stagePiece", "p.Bounds != nil &&", "false &&"},
 		}},
+		{name: "fix: a key that an add created stays", unit: "TestRevertDeletesAKeyThatItsAddCreated", unitIn: "harness/sim", edits: []edit{
+			{"storage/query.createdByAdd", "len(r.past) == 1", "false"},
+		}},
+		{name: "fix: a span delete that was rewound keeps a restore out", unit: "TestLiveRestoreKeepsOnlyTheSpanDeletesThatStand", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.standingSpans", "; r.Off {", "; false {"},
+		}},
 		{name: "fix: a plan trusts the fences of an attempt that failed", unit: "TestFixSeesAWriteBehindALapsedFence", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.Advance", "if len(s.unread) > 0 {", "if false {"},
 		}},

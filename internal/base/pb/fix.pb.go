@@ -1036,7 +1036,9 @@ type ChangesQuery struct {
 	// Sets KeyChange.units and own_units.
 	Units bool `protobuf:"varint,2,opt,name=units,proto3" json:"units,omitempty"`
 	// Lists the keys that exist as well, and sets only KeyChange.last, earlier, exists and value. Of the span deletes it lists those that are new and on.
-	Values        bool `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
+	Values bool `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
+	// With values, it lists every span delete that is new or has been switched, and sets KeyChange.switched_at and off.
+	Switches      bool `protobuf:"varint,3000,opt,name=switches,proto3" json:"switches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1092,6 +1094,13 @@ func (x *ChangesQuery) GetValues() bool {
 	return false
 }
 
+func (x *ChangesQuery) GetSwitches() bool {
+	if x != nil {
+		return x.Switches
+	}
+	return false
+}
+
 // KeyChange is what others have done to a key since a time, or else the deletion of a span, which also passes over absent keys.
 type KeyChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1111,7 +1120,10 @@ type KeyChange struct {
 	Exists bool   `protobuf:"varint,10,opt,name=exists,proto3" json:"exists,omitempty"`
 	Value  []byte `protobuf:"bytes,11,opt,name=value,proto3" json:"value,omitempty"`
 	// For a restore, the changes before last, newest first: up to MostEarlier, and none if nothing can have reversed last.
-	Earlier       []*Writing `protobuf:"bytes,12,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Earlier []*Writing `protobuf:"bytes,12,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// For a restore, last is the span's deletion itself. These say when a rewind last switched that in these keys, and whether it is off.
+	SwitchedAt    int64 `protobuf:"varint,3000,opt,name=switched_at,json=switchedAt,proto3" json:"switched_at,omitempty"`
+	Off           bool  `protobuf:"varint,3001,opt,name=off,proto3" json:"off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,6 +1240,20 @@ func (x *KeyChange) GetEarlier() []*Writing {
 		return x.Earlier
 	}
 	return nil
+}
+
+func (x *KeyChange) GetSwitchedAt() int64 {
+	if x != nil {
+		return x.SwitchedAt
+	}
+	return 0
+}
+
+func (x *KeyChange) GetOff() bool {
+	if x != nil {
+		return x.Off
+	}
+	return false
 }
 
 type Writing struct {
@@ -1416,12 +1442,14 @@ type FixClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State FixClaim_State         `protobuf:"varint,1,opt,name=state,proto3,enum=ebb.v1.FixClaim_State" json:"state,omitempty"`
 	// What goes or stays as one, when that committed, and how many writes it has, or 0 if that is not known.
-	Transaction   uint64       `protobuf:"fixed64,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	At            int64        `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	Count         uint32       `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
-	Add           bool         `protobuf:"varint,5,opt,name=add,proto3" json:"add,omitempty"`
-	Amount        int64        `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
-	Why           *FixConflict `protobuf:"bytes,7,opt,name=why,proto3" json:"why,omitempty"`
+	Transaction uint64       `protobuf:"fixed64,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	At          int64        `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Count       uint32       `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Add         bool         `protobuf:"varint,5,opt,name=add,proto3" json:"add,omitempty"`
+	Amount      int64        `protobuf:"zigzag64,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	Why         *FixConflict `protobuf:"bytes,7,opt,name=why,proto3" json:"why,omitempty"`
+	// The add created the key, which has had no other write since the fix's time. It goes by the key's deletion.
+	Created       bool `protobuf:"varint,3000,opt,name=created,proto3" json:"created,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1533,13 @@ func (x *FixClaim) GetWhy() *FixConflict {
 	return nil
 }
 
+func (x *FixClaim) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
 var File_fix_proto protoreflect.FileDescriptor
 
 const file_fix_proto_rawDesc = "" +
@@ -1579,11 +1614,12 @@ const file_fix_proto_rawDesc = "" +
 	"exceptions\x18\v \x01(\v2\x17.ebb.v1.TransactionListR\n" +
 	"exceptions\x12\x16\n" +
 	"\x06fenced\x18\f \x01(\bR\x06fenced\x12.\n" +
-	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"N\n" +
+	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"k\n" +
 	"\fChangesQuery\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\bR\x05units\x12\x16\n" +
-	"\x06values\x18\x03 \x01(\bR\x06values\"\xcd\x02\n" +
+	"\x06values\x18\x03 \x01(\bR\x06values\x12\x1b\n" +
+	"\bswitches\x18\xb8\x17 \x01(\bR\bswitches\"\x82\x03\n" +
 	"\tKeyChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x04last\x18\x02 \x01(\v2\x0f.ebb.v1.WritingR\x04last\x12+\n" +
@@ -1597,7 +1633,10 @@ const file_fix_proto_rawDesc = "" +
 	"\x06exists\x18\n" +
 	" \x01(\bR\x06exists\x12\x14\n" +
 	"\x05value\x18\v \x01(\fR\x05value\x12)\n" +
-	"\aearlier\x18\f \x03(\v2\x0f.ebb.v1.WritingR\aearlier\"\x92\x01\n" +
+	"\aearlier\x18\f \x03(\v2\x0f.ebb.v1.WritingR\aearlier\x12 \n" +
+	"\vswitched_at\x18\xb8\x17 \x01(\x03R\n" +
+	"switchedAt\x12\x11\n" +
+	"\x03off\x18\xb9\x17 \x01(\bR\x03off\"\x92\x01\n" +
 	"\aWriting\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -1613,7 +1652,7 @@ const file_fix_proto_rawDesc = "" +
 	"\x06exists\x18\x05 \x01(\bR\x06exists\x12\x14\n" +
 	"\x05value\x18\x06 \x01(\fR\x05value\x12\x12\n" +
 	"\x04size\x18\a \x01(\rR\x04size\x128\n" +
-	"\rlater_writers\x18\t \x03(\v2\x13.ebb.v1.LaterWriterR\flaterWriters\"\x95\x02\n" +
+	"\rlater_writers\x18\t \x03(\v2\x13.ebb.v1.LaterWriterR\flaterWriters\"\xb0\x02\n" +
 	"\bFixClaim\x12,\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x16.ebb.v1.FixClaim.StateR\x05state\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x06R\vtransaction\x12\x0e\n" +
@@ -1621,7 +1660,8 @@ const file_fix_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x10\n" +
 	"\x03add\x18\x05 \x01(\bR\x03add\x12\x16\n" +
 	"\x06amount\x18\x06 \x01(\x12R\x06amount\x12%\n" +
-	"\x03why\x18\a \x01(\v2\x13.ebb.v1.FixConflictR\x03why\"B\n" +
+	"\x03why\x18\a \x01(\v2\x13.ebb.v1.FixConflictR\x03why\x12\x19\n" +
+	"\acreated\x18\xb8\x17 \x01(\bR\acreated\"B\n" +
 	"\x05State\x12\b\n" +
 	"\x04FREE\x10\x00\x12\b\n" +
 	"\x04HELD\x10\x01\x12\v\n" +

@@ -269,6 +269,8 @@ func (m *ChangesQuery) decode(data []byte, borrow bool) error {
 			m.Units = d.varint() != 0
 		case 3:
 			m.Values = d.varint() != 0
+		case 3000:
+			m.Switches = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -310,6 +312,10 @@ func (m *KeyChange) decode(data []byte, borrow bool) error {
 			m.Value = d.bytes()
 		case 12:
 			d.check(appendNew(&m.Earlier).decode(d.delimited(), borrow))
+		case 3000:
+			m.SwitchedAt = int64(d.varint())
+		case 3001:
+			m.Off = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -391,6 +397,8 @@ func (m *FixClaim) decode(data []byte, borrow bool) error {
 			m.Amount = d.sint64()
 		case 7:
 			d.check(orNew(&m.Why).decode(d.delimited(), borrow))
+		case 3000:
+			m.Created = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

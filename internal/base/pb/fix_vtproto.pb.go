@@ -318,6 +318,7 @@ func (m *ChangesQuery) CloneVT() *ChangesQuery {
 	r.All = m.All
 	r.Units = m.Units
 	r.Values = m.Values
+	r.Switches = m.Switches
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -340,6 +341,8 @@ func (m *KeyChange) CloneVT() *KeyChange {
 	r.Text = m.Text
 	r.Span = m.Span
 	r.Exists = m.Exists
+	r.SwitchedAt = m.SwitchedAt
+	r.Off = m.Off
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -468,6 +471,7 @@ func (m *FixClaim) CloneVT() *FixClaim {
 	r.Add = m.Add
 	r.Amount = m.Amount
 	r.Why = m.Why.CloneVT()
+	r.Created = m.Created
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1277,6 +1281,20 @@ func (m *ChangesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Switches {
+		i--
+		if m.Switches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbb
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Values {
 		i--
 		if m.Values {
@@ -1339,6 +1357,29 @@ func (m *KeyChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Off {
+		i--
+		if m.Off {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbb
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.SwitchedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SwitchedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbb
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Earlier) > 0 {
 		for iNdEx := len(m.Earlier) - 1; iNdEx >= 0; iNdEx-- {
@@ -1658,6 +1699,20 @@ func (m *FixClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Created {
+		i--
+		if m.Created {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbb
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Why != nil {
 		size, err := m.Why.MarshalToSizedBufferVT(dAtA[:i])
@@ -2051,6 +2106,9 @@ func (m *ChangesQuery) SizeVT() (n int) {
 	if m.Values {
 		n += 2
 	}
+	if m.Switches {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2104,6 +2162,12 @@ func (m *KeyChange) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SwitchedAt != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.SwitchedAt))
+	}
+	if m.Off {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2210,6 +2274,9 @@ func (m *FixClaim) SizeVT() (n int) {
 	if m.Why != nil {
 		l = m.Why.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Created {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n

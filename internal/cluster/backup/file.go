@@ -73,8 +73,8 @@ func (w *fileWriter) add(kind pb.BackupIndex_Kind, span *pb.Span, block *pb.Back
 	w.work.Resume()
 	size := block.SizeVT()
 	w.raw = slices.Grow(w.raw[:0], size)[:size]
-	_, _ = block.MarshalToSizedBufferVT(w.raw) // generated marshalling has no failing path
-	w.packed = s2.Encode(w.packed[:cap(w.packed)], w.raw)
+	_, _ = block.MarshalToSizedBufferVT(w.raw)            // generated marshalling has no failing path
+	w.packed = s2.Encode(w.packed[:cap(w.packed)], w.raw) //nolint:staticcheck // S2 is part of the format of backups
 	entry := &pb.BackupIndex_Entry{Kind: kind, Size: uint64(len(w.packed)), Checksum: xxhash.Sum64(w.packed), Span: span.CloneVT()}
 	if w.index.Blocks = append(w.index.Blocks, entry); w.notesReach && kind == pb.BackupIndex_VERSIONS {
 		entry.Reach = reachOf(span, block.Versions)

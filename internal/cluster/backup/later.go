@@ -133,7 +133,7 @@ func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, a
 	return latest.At, eachBlock(p.wants)
 }
 
-// addDeleted notes the span deletes of a file that were made in the page's time.
+// addDeleted notes the span deletes of a file that were made in the page's time, as they were switched by its end.
 func (p *rowPage) addDeleted(file *pb.Span, pieces []*pb.DeletedSpan) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -141,8 +141,12 @@ func (p *rowPage) addDeleted(file *pb.Span, pieces []*pb.DeletedSpan) {
 		if d.By.GetAt() <= p.after || d.By.GetAt() > p.at {
 			continue
 		}
+		switches, _ := slices.BinarySearch(d.Switched, p.at+1)
+		last := slices.Max(append([]int64{0}, d.Switched[:switches]...))
 		for _, s := range keys.Clip(keys.Clip(p.spans, file), &pb.Span{Start: d.Start, End: d.End}) {
-			p.deleted = append(p.deleted, &pb.KeyChange{Key: slices.Clone(s.Start), End: slices.Clone(s.End), Span: true, Last: writingOf(d.By)})
+			p.deleted = append(p.deleted, &pb.KeyChange{
+				Key: slices.Clone(s.Start), End: slices.Clone(s.End), Span: true, Last: writingOf(d.By), SwitchedAt: last, Off: switches%2 == 1,
+			})
 		}
 	}
 }

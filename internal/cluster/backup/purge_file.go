@@ -276,7 +276,7 @@ func (p *filePurge) repack(file *fileReader, packed []byte) (_ []byte, dropped [
 		return packed, nil, nil
 	}
 	raw, again := encode(block), []byte(nil)
-	packed = s2.Encode(nil, raw)
+	packed = s2.Encode(nil, raw) //nolint:staticcheck // S2 is part of the format of backups
 	if _, err := file.decode(packed, &again); err != nil || !bytes.Equal(again, raw) {
 		return nil, nil, pb.Errorf(pb.Code_UNAVAILABLE, "a purged block of %s/%s does not decode as it should", p.url, file.Name)
 	}

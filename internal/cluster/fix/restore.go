@@ -138,7 +138,7 @@ func (e *Env) compare(ctx context.Context, q *pb.FixQuery, files *pb.FoundBackup
 		end = unread[0].Start
 	}
 	until := q.Fix.GetRestore().Until
-	asked := &pb.FixQuery{Fix: &pb.Fix{Job: q.Fix.Job}, To: q.To, Fenced: q.Fenced, Changes: &pb.ChangesQuery{All: until == 0, Values: true}}
+	asked := &pb.FixQuery{Fix: &pb.Fix{Job: q.Fix.Job}, To: q.To, Fenced: q.Fenced, Changes: &pb.ChangesQuery{All: until == 0, Values: true, Switches: true}}
 	page, err := e.page(ctx, &pb.Page{Spans: keys.Clip(spans, &pb.Span{End: end}), At: at, Query: &pb.Page_Fix{Fix: asked}})
 	if err != nil {
 		return nil, err
@@ -151,7 +151,7 @@ func (e *Env) compare(ctx context.Context, q *pb.FixQuery, files *pb.FoundBackup
 	if i := slices.IndexFunc(live, (*pb.KeyChange).GetSpan); i >= 0 { // they come last
 		live, deleted = live[:i], append(deleted, live[i:]...)
 	}
-	later := newLaterChanges(backup.LaterKeys, deleted)
+	later := newLaterChanges(backup.LaterKeys, standingSpans(deleted, until))
 	for d := range pairs(spans, live, backup.rows) {
 		if d.now.GetExists() == (d.backedUp != nil) && bytes.Equal(d.now.GetValue(), d.value()) {
 			if d.backedUp != nil {

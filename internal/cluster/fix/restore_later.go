@@ -27,6 +27,34 @@ func newLaterChanges(changed, deleted []*pb.KeyChange) *laterChanges {
 	return &laterChanges{keys: changed, spans: deleted}
 }
 
+// standingSpans returns the parts of the span deletes after a timestamp that are on. Several backups and the range may each have
+// a record of one, and for each key the record that was switched last is right.
+func standingSpans(records []*pb.KeyChange, until int64) (on []*pb.KeyChange) {
+	records = slices.DeleteFunc(records, func(r *pb.KeyChange) bool { return r.Last.At <= until })
+	order := func(a, b *pb.KeyChange) int {
+		return cmp.Or(cmp.Compare(a.Last.At, b.Last.At), cmp.Compare(b.SwitchedAt, a.SwitchedAt))
+	}
+	slices.SortStableFunc(records, order)
+	var decided []*pb.Span // the keys of the present span delete that a later record has
+	for first, end := 0, 0; first < len(records); first = end {
+		if first > 0 && records[first].Last.At != records[first-1].Last.At {
+			decided = nil
+		}
+		var alike []*pb.Span
+		for ; end < len(records) && order(records[first], records[end]) == 0; end++ {
+			r := records[end]
+			if alike = append(alike, spanOfChange(r)); r.Off {
+				continue
+			}
+			for _, s := range keys.Subtract([]*pb.Span{spanOfChange(r)}, decided) {
+				on = append(on, &pb.KeyChange{Key: s.Start, End: s.End, Span: true, Last: r.Last})
+			}
+		}
+		decided = keys.Union(decided, keys.Normalize(alike))
+	}
+	return on
+}
+
 // of returns a change to a key after the damage that still stands, or nil. now is what the range knows of the key, which may be nil.
 func (l *laterChanges) of(key []byte, now *pb.KeyChange, until int64) *pb.Writing {
 	for ; len(l.spans) > 0 && bytes.Compare(l.spans[0].Key, key) <= 0; l.spans = l.spans[1:] {

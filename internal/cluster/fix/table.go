@@ -14,7 +14,7 @@ import (
 // an invoice and an add take under 100 bytes. A transaction is a row, which leads to a list of its claims, and each of those to its key.
 //
 //	key     name | exists | guessable | size | 1 + its index in sources, or 0
-//	claim   the transaction's claim before, or 0 | key | add | amount | why it is held
+//	claim   the transaction's claim before, or 0 | key | goes by a put | amount | why it is held
 type table struct {
 	rows [][]txnRow
 	// index has 1 + a row, by open addressing. Ids are hashes already.
@@ -176,7 +176,7 @@ func (t *table) key(at recordRef) componentKey {
 func (t *table) addClaim(r *txnRow, key recordRef, c *pb.FixClaim) {
 	why, _ := c.Why.MarshalVT() // it has no field that can fail
 	t.scratch = binary.LittleEndian.AppendUint32(binary.AppendUvarint(t.scratch[:0], uint64(r.claims)), uint32(key))
-	t.scratch = rows.AppendField(binary.AppendVarint(appendBool(t.scratch, !c.Add), c.Amount), why)
+	t.scratch = rows.AppendField(binary.AppendVarint(appendBool(t.scratch, !c.Add || c.Created), c.Amount), why)
 	r.claims = t.store()
 }
 

@@ -129,7 +129,7 @@ func (r *restorers) keeps(key string, until, at client.Timestamp) (must, may boo
 	for _, d := range r.switches.spans {
 		if r.valueAt(key, at-1) == "" && d.By.At > int64(until) && d.By.At < int64(at) && keys.Contains(&pb.Span{Start: d.Start, End: d.End}, []byte(key)) {
 			flips, _ := slices.BinarySearch(d.Switched, int64(at))
-			must, may = must || flips%2 == 0, true
+			must = must || flips%2 == 0
 		}
 	}
 	return must, must || may

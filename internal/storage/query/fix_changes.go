@@ -50,12 +50,17 @@ func (p *page) fixChanges(q *pb.FixQuery) error {
 		return true
 	})
 	for _, d := range deletes.Found {
-		if q.Changes.Values && (d.Writes[0].At <= q.To || !d.Writes[0].On) {
+		made, switches := d.Writes[0], q.Changes.Switches
+		if q.Changes.Values && !switches && (made.At <= q.To || !made.On) { // for a node of release 0.6.0
 			continue
 		}
-		by := &pb.Writing{At: max(d.Writes[0].At, d.LastSwitch()), Tag: d.Writes[0].By.Tag, User: d.Writes[0].By.User}
+		by := &pb.Writing{At: max(made.At, d.LastSwitch()), Tag: made.By.Tag, User: made.By.User}
 		for _, span := range keys.Common(d.Spans(&pb.Span{End: p.result.Resume}), p.request.Spans) {
-			p.addChange(&pb.KeyChange{Key: span.Start, End: span.End, Span: true, Last: by, Replaced: by})
+			change := &pb.KeyChange{Key: span.Start, End: span.End, Span: true, Last: by, Replaced: by}
+			if switches {
+				by.At, change.SwitchedAt, change.Off = made.At, d.LastSwitch(), !made.On
+			}
+			p.addChange(change)
 		}
 	}
 	return err

@@ -116,7 +116,16 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 	} else if r.query.Tally {
 		return fixed{FixKey: k}, nil
 	}
-	return fixed{FixKey: k, changes: r.decide(c.Key(), k, base)}, nil
+	changes := r.decide(c.Key(), k, base)
+	if changes && r.createdByAdd(c, base) {
+		k.Claims[0].Created, k.Exists, k.Value = true, false, nil
+	}
+	return fixed{FixKey: k, changes: changes}, nil
+}
+
+// createdByAdd reports whether the key was absent at the fix's time, and has had one add since. A reading that begins later finds the same.
+func (r *reverter) createdByAdd(c *mvcc.Cursor, base pastWrite) bool {
+	return len(r.past) == 1 && r.past[0].Kind == chain.Add && base.Kind == chain.Absent && c.Before(beneathOwn(r.query.Fix, c)).At <= r.query.To
 }
 
 // read fills past, and returns what lies beneath it. It leaves out the fix's own write.
