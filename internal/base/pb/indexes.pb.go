@@ -549,7 +549,7 @@ func (x *IndexStatus) GetShortOfRoom() []uint32 {
 type PostingSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	On    string                 `protobuf:"bytes,1,opt,name=on,proto3" json:"on,omitempty"`
-	// expr.TupleEncoding when it was built. With any other it is built again.
+	// The expression's Edition when it was built. With any other it is built again.
 	Encoding uint32 `protobuf:"varint,2,opt,name=encoding,proto3" json:"encoding,omitempty"`
 	// It answers for span, and may have postings of any key in extent.
 	Span          *Span `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`

@@ -97,8 +97,10 @@ func ownerMay(tx *meta.Tx, c *pb.Check, right pb.Grant_Right) (bool, error) {
 
 func (s *Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.AddCheck) (*pb.CheckList, error) {
 	wanted := add.Check.CloneVT()
-	err := query.CompileCheck(wanted.Rule)
-	if err == nil && wanted.FreezeAfter > 0 {
+	// An earlier release may have accepted a rule that this one would not, and a service may declare that each time it starts.
+	ifNew := query.CompileCheck(wanted.Rule)
+	var err error
+	if wanted.FreezeAfter > 0 {
 		err = freeze.CheckTTL(wanted.FreezeFor)
 	}
 	if err == nil {
@@ -113,7 +115,7 @@ func (s *Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.
 	}
 	from := s.Clock.Now()
 	wanted.Owner = owner
-	if err := s.Meta.For(call).Once(ctx, nil, func(tx *meta.Tx) error { return s.declare(tx, wanted, add.Rights, from) }); err != nil {
+	if err := s.Meta.For(call).Once(ctx, nil, func(tx *meta.Tx) error { return s.declare(tx, wanted, add.Rights, from, ifNew) }); err != nil {
 		return nil, err
 	}
 	s.keepRunning(wanted.Name, true)
@@ -130,9 +132,12 @@ func (s *Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.
 }
 
 // declare records a new check, which starts at a timestamp, or else gives an old one new settings and a new owner.
-func (s *Service) declare(tx *meta.Tx, c *pb.Check, rights *pb.CheckRights, from int64) error {
+// ifNew, if not nil, refuses any rule but the old one.
+func (s *Service) declare(tx *meta.Tx, c *pb.Check, rights *pb.CheckRights, from int64, ifNew error) error {
 	old, err := readToChange(tx, c.Name, rights, rights.GetAdministers())
 	switch {
+	case ifNew != nil && !proto.Equal(c.Rule, old.GetCheck().GetRule()):
+		return ifNew
 	case pb.Is(err, pb.Code_NOT_FOUND):
 		old, err = &pb.CheckStatus{Check: &pb.Check{Added: from}, Progress: &pb.CheckProgress{Added: from, Checked: from}}, checkRoom(tx, c.Owner, rights)
 	case err == nil && !proto.Equal(&pb.Check{Spans: c.Spans, Rule: c.Rule}, &pb.Check{Spans: old.Check.Spans, Rule: old.Check.Rule}):

@@ -83,7 +83,7 @@ type Spec struct {
 func Check(f *pb.Fix) error {
 	if set := f.GetSet(); set.GetWhere() == pb.ErasedExpression {
 		return errErasedExpression
-	} else if set != nil {
+	} else if set != nil && f.Job == 0 { // one that has been recorded was accepted then
 		return query.CheckSet(set)
 	}
 	return nil

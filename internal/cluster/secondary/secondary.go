@@ -81,7 +81,9 @@ func (s *Service) Handle(ctx context.Context, req *pb.Request) (*pb.Response, er
 }
 
 func (s *Service) add(ctx context.Context, call *pb.Call, wanted *pb.SecondaryIndex) (*pb.IndexList, error) {
-	if _, err := expr.Compile(wanted.On, expr.Values, expr.Columns); err != nil {
+	// A service may declare its indexes each time it starts, and an earlier release may have accepted one that this would not.
+	isDeclared := func(x *pb.SecondaryIndex) bool { return x.Name == wanted.Name && x.On == wanted.On }
+	if _, err := expr.Compile(wanted.On, expr.Values, expr.Columns); err != nil && !slices.ContainsFunc(s.declared().GetIndexes(), isDeclared) {
 		return nil, err
 	}
 	stored, err := s.Meta.For(call).AddIndex(ctx, wanted)

@@ -9,15 +9,12 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"cel.dev/cel-go/common/ast"
-	celoperators "cel.dev/cel-go/common/operators"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
 	"github.com/cockroachdb/apd/v3"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/ebbkv/ebb/internal/base/decimal"
 	"github.com/ebbkv/ebb/internal/base/document"
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -33,7 +30,8 @@ type assignment struct {
 	expr   *Expr
 }
 
-// WholeValue is the name by which a fix addresses a value that is not an object, such as a bare number.
+// WholeValue is the name by which a fix addresses a row's whole value. In an object that has a field of this name,
+// it is that field, unless the result is the row's own value or its old one.
 const WholeValue = "value"
 
 const maxAssignments = 64
@@ -91,8 +89,18 @@ func compileAssignment(source string) (a assignment, err error) {
 		return refuse(form)
 	}
 	a.target = strings.TrimSpace(strings.TrimSuffix(strings.TrimSpace(strings.TrimSuffix(strings.TrimSpace(source), rest)), "="))
-	a.expr, err = Compile(rest, Fixes, Anything)
+	a.expr, err = CompileAccepted(rest, Fixes, assigned)
 	return a, err
+}
+
+// Doubt is the error that Compile would give for the first expression that has one.
+func (a *Assignments) Doubt() error {
+	for _, one := range a.list {
+		if one.expr.doubt != nil {
+			return one.expr.doubt
+		}
+	}
+	return nil
 }
 
 // UsesOld reports whether any expression names the variable old.
@@ -100,52 +108,14 @@ func (a *Assignments) UsesOld() bool {
 	return slices.ContainsFunc(a.list, func(a assignment) bool { return a.expr.usesOld })
 }
 
-// places is what an expression says about the decimal places of its result. Cents must not turn into 246.8 or 33.333…
-// because someone forgot to round, and 12.50 should not turn into 12.5.
-type places struct {
-	// stated is set for int(x) and round(x, n), whose results are written with count places. Others follow the field.
-	stated bool
-	count  int
-	// unrounded says that a product or a quotient can reach the result. That may then have no more places than the field has.
-	unrounded bool
-}
-
-func placesOf(e ast.Expr) places {
-	call := e.AsCall()
-	switch name := call.FunctionName(); {
-	case name == "int":
-		return places{stated: true}
-	case name == "round" && len(call.Args()) == 2:
-		count, literal := call.Args()[1].AsLiteral().(types.Int)
-		return places{stated: literal, count: int(count)}
-	case name == celoperators.Multiply || name == celoperators.Divide:
-		return places{unrounded: true}
-	}
-	return places{unrounded: slices.ContainsFunc(operandsOf(e), func(e ast.Expr) bool { return placesOf(e).unrounded })}
-}
-
-// operandsOf returns the expressions whose numbers can become part of a node's result.
-func operandsOf(e ast.Expr) []ast.Expr {
-	switch call := e.AsCall(); {
-	case call.FunctionName() == celoperators.Conditional:
-		return call.Args()[1:]
-	case call.IsMemberFunction():
-		return append([]ast.Expr{call.Target()}, call.Args()...)
-	case e.Kind() == ast.CallKind:
-		return call.Args()
-	case e.Kind() == ast.SelectKind:
-		return []ast.Expr{e.AsSelect().Operand()}
-	case e.Kind() == ast.ComprehensionKind:
-		return []ast.Expr{e.AsComprehension().IterRange(), e.AsComprehension().LoopStep(), e.AsComprehension().Result()}
-	}
-	return contentsOf(e)
-}
-
 // editor is the memory that Assign reuses.
 type editor struct {
 	top document.Object
 	// results has the texts of the row's new fields.
 	results []byte
+	// assigning is being evaluated, and present is the text of its field.
+	assigning *assignment
+	present   []byte
 }
 
 // Assign appends the row's value with the assignments made, and reports whether that differs from the value.
@@ -153,14 +123,23 @@ type editor struct {
 func (r *Row) Assign(dst []byte, all *Assignments) (_ []byte, changed bool, err error) {
 	start, top := len(dst), &r.editor.top
 	r.editor.results = r.editor.results[:0]
-	switch err = top.Parse(r.after.raw); {
-	case errors.Is(err, document.ErrNotObject) && len(all.list) == 1 && all.list[0].target == WholeValue:
+	var whole *assignment
+	if i := slices.IndexFunc(all.list, func(a assignment) bool { return a.target == WholeValue }); i >= 0 {
+		whole = &all.list[i]
+	}
+	err = top.Parse(r.after.raw)
+	switch isObject := err == nil; {
+	case !isObject && !errors.Is(err, document.ErrNotObject):
+	case whole != nil && len(all.list) == 1 && (!isObject || r.givesRow(whole)):
 		var text []byte
-		if text, err = r.result(&all.list[0], document.Trim(r.after.raw)); err == nil && text == nil {
+		if text, err = r.result(whole, document.Trim(r.after.raw)); err == nil && text == nil {
 			err = errors.New("the whole value cannot be removed")
 		}
 		dst = append(dst, text...)
-	case err == nil:
+	case !isObject:
+	case whole != nil && (top.Get([]byte(WholeValue)) == nil || r.givesRow(whole)):
+		err = errWholeObject
+	default:
 		for i := 0; i < len(all.list) && err == nil; i++ {
 			err = r.assign(top, all.list[i].path, &all.list[i])
 		}
@@ -175,7 +154,21 @@ func (r *Row) Assign(dst []byte, all *Assignments) (_ []byte, changed bool, err 
 	return dst, !bytes.Equal(dst[start:], r.after.raw), nil
 }
 
-var errLongResult = fmt.Errorf("the value would take over %d bytes", keys.MaxValue)
+var (
+	errLongResult  = fmt.Errorf("the value would take over %d bytes", keys.MaxValue)
+	errWholeObject = errors.New("an object can be replaced only by value=old, with no other assignment; to set a field that is named value, write value.value=")
+)
+
+// givesRow reports whether an assignment's result is the row's value, now or as it was, and not something taken from that.
+func (r *Row) givesRow(a *assignment) bool {
+	if len(a.expr.path) == 1 && a.expr.path[0] != "key" {
+		return true
+	}
+	r.editor.assigning, r.editor.present = a, nil
+	v, _ := r.eval(a.expr) // it is evaluated again, with the same error
+	o, _ := v.(*object)
+	return o == &r.before.top || o == &r.after.top
+}
 
 func (r *Row) assign(o *document.Object, path [][]byte, a *assignment) error {
 	present := o.Get(path[0])
@@ -195,9 +188,12 @@ func (r *Row) assign(o *document.Object, path [][]byte, a *assignment) error {
 
 // result returns the text that an assignment gives a field, or nil to remove it.
 func (r *Row) result(a *assignment, present []byte) ([]byte, error) {
+	r.editor.assigning, r.editor.present = a, present
 	v, err := r.eval(a.expr)
 	if err != nil {
 		return nil, err
+	} else if v == types.NullValue && a.target == WholeValue && a.expr.usesOld && !r.before.exists {
+		return nil, errors.New("there is no value to put back")
 	} else if copied := r.textOf(a.expr.path); copied != nil {
 		return copied, nil
 	}
@@ -207,19 +203,15 @@ func (r *Row) result(a *assignment, present []byte) ([]byte, error) {
 		}
 		v = optional.GetValue()
 	}
-	style, start := a.expr.places, len(r.editor.results)
+	start := len(r.editor.results)
 	var number apd.Decimal
 	if toDecimal(&number, v) {
-		if !style.stated {
-			style.count = document.Places(present)
-		}
-		if style.unrounded && -int(number.Exponent) > style.count {
-			return nil, errUnrounded(a, &number)
-		}
-		r.editor.results = document.AppendNumber(r.editor.results, &number, style.count)
-		return r.editor.results[start:], nil
+		r.editor.results, err = a.expr.places.append(r.editor.results, &number, &r.editor)
+		return r.editor.results[start:], err
 	}
-	if r.editor.results, err = appendResult(r.editor.results, v, a); err != nil {
+	if t, isTime := v.(types.Timestamp); isTime {
+		r.editor.results = appendTimeLike(r.editor.results, t.Time, present)
+	} else if r.editor.results, err = appendResult(r.editor.results, v, a); err != nil {
 		return nil, err
 	}
 	if text := r.editor.results[start:]; !document.Equal(text, present) {
@@ -228,14 +220,11 @@ func (r *Row) result(a *assignment, present []byte) ([]byte, error) {
 	return present, nil
 }
 
-func errUnrounded(a *assignment, number *apd.Decimal) error {
-	return fmt.Errorf("%.60s would be %.24s, which has more decimal places than it has now; "+
-		"say how to round, with int(x) or round(x, PLACES)", a.target, decimal.Format(number))
-}
-
 // textOf returns the stored text of what a path such as old.address selects, or nil if there is no such path.
 func (r *Row) textOf(path []string) []byte {
-	if len(path) < 2 {
+	if slices.Equal(path, []string{"old"}) && r.before.exists {
+		return document.Trim(r.before.raw)
+	} else if len(path) < 2 {
 		return nil
 	}
 	if parent, ok := r.follow(path[:len(path)-1]).(*object); ok {

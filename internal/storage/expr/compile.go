@@ -44,6 +44,8 @@ const (
 	// Columns is what a secondary index is on: a list of expressions, or one alone. Each is a column.
 	Columns
 	column
+	// assigned is anything that a fix gives a field.
+	assigned
 )
 
 // Expr is a compiled expression. Any number of goroutines may evaluate it.
@@ -54,8 +56,13 @@ type Expr struct {
 	path    []string
 	scope   Scope
 	usesOld bool
-	// places says how an assignment writes the result.
-	places places
+	// computes says that it does more than select fields.
+	computes bool
+	// doubt is why it is refused unless it has been accepted before.
+	doubt error
+	// places says how an assignment writes the result, and amounts how it writes each number that becomes a string.
+	places  places
+	amounts []places
 	// columns stand in for the program, if the result is Columns.
 	columns []*Expr
 }
@@ -84,6 +91,15 @@ const (
 
 // Compile returns nil for an empty source. Its error is INVALID, and says what is wrong and where.
 func Compile(source string, scope Scope, result Result) (*Expr, error) {
+	e, err := CompileAccepted(source, scope, result)
+	if e != nil && e.doubt != nil {
+		return nil, e.doubt
+	}
+	return e, err
+}
+
+// CompileAccepted is Compile for an expression that the cluster has stored. An earlier release may have had fewer doubts about it.
+func CompileAccepted(source string, scope Scope, result Result) (*Expr, error) {
 	if source == "" {
 		return nil, nil
 	}
@@ -94,9 +110,14 @@ func Compile(source string, scope Scope, result Result) (*Expr, error) {
 	if e != nil {
 		return e, nil
 	}
+	refusal := func(why error) error {
+		return pb.Errorf(pb.Code_INVALID, "the expression `%.200s` is not valid: %v", source, why)
+	}
 	e, err := compile(source, scope, result)
 	if err != nil {
-		return nil, pb.Errorf(pb.Code_INVALID, "the expression `%.200s` is not valid: %v", source, err)
+		return nil, refusal(err)
+	} else if e.doubt != nil {
+		e.doubt = refusal(e.doubt)
 	}
 	cache.Lock()
 	defer cache.Unlock()
@@ -148,7 +169,11 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 	tree := parsed.NativeRep()
 	e := &Expr{source: source, path: pathOf(tree.Expr()), scope: scope, places: placesOf(tree.Expr())}
 	e.usesOld = slices.ContainsFunc(nodesOf(tree.Expr()), func(node ast.Expr) bool { return node.AsIdent() == "old" })
+	e.computes, e.doubt = slices.ContainsFunc(nodesOf(tree.Expr()), computes), doubtOf(tree, source)
 	literals, err := exactLiterals(tree, source)
+	if result == assigned {
+		e.amounts = addAmounts(tree)
+	}
 	if err == nil {
 		err = addMeters(tree)
 	}
@@ -169,6 +194,8 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 					return newBinary(step, func(_ *interpreter.ExecutionFrame, a, b ref.Val) ref.Val { return operator(a, b) }), nil
 				} else if metered := meters[step.Function()]; metered != nil {
 					return newBinary(step, metered), nil
+				} else if step.Function() == writeAmount {
+					return newBinary(step, e.amountText), nil
 				} else if function := unaryFunctions[step.Function()]; function != nil {
 					return &unary{step.ID(), step.Args()[0], function}, nil
 				}

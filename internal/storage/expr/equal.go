@@ -70,7 +70,9 @@ func spells(text, value ref.Val) bool {
 	switch value.(type) {
 	case types.Int, *exact:
 		return ok && value.Equal(parseNumber(string(s))) == types.True
-	case types.Bool, types.Bytes, types.Timestamp, types.Duration:
+	case types.Timestamp:
+		return ok && value.Equal(toTimestamp(s)) == types.True
+	case types.Bool, types.Bytes, types.Duration:
 		return ok && value.Equal(s.ConvertToType(value.Type())) == types.True
 	}
 	return false

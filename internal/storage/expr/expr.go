@@ -3,7 +3,7 @@
 // The language is CEL, with one change: there are no floats. A number, in a value or in the expression, is an exact decimal,
 // so 0.1 + 0.2 == 0.3, and whole numbers and fractions mix freely (number.go). A value is parsed only if the expression
 // reads it, and only as deep as it reads (json.go). The work for one row is bounded by the row's size (meter.go).
-// An expression is right about a row, or has no result for it (equal.go and guards.go).
+// An expression is right about a row, or has no result for it (equal.go and guards.go). No result depends on the machine (zones.go).
 //
 // Only nodes link this package. Clients send expressions as text.
 package expr

@@ -180,8 +180,8 @@ func TestCostlyExpressionsAreRefused(t *testing.T) {
 		"[key]" + strings.Repeat(".map(s, s + s)", 50) + " == []",
 		"[[1]]" + strings.Repeat(".map(l, [l, l])", 50) + ".all(l, l == l)",
 		"key" + strings.Repeat(`.replace("", "0123456789")`, 20) + ` == ""`,
-		ten + ".all(x, " + ten + `.all(y, timestamp(value.issued).getHours("America/New_York") > 0))`,
-		`(value.id + value.issued).matches("(.?){1000}(.?){1000}(.?){1000}x")`,
+		strings.Repeat(ten+".all(x, ", 4) + `timestamp(value.issued).getHours("America/New_York") > 0))))`,
+		"(value.id" + strings.Repeat(" + value.issued", 8) + `).matches("(.?){1000}(.?){1000}(.?){1000}x")`,
 	} {
 		e, err := Compile(source, Values, Condition)
 		if err != nil {

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"regexp"
 	"slices"
-	"strings"
-	"time"
 	"unicode/utf8"
 
 	"cel.dev/cel-go/common/ast"
@@ -23,7 +21,6 @@ const (
 	guardFields     = "@fields"
 	guardCharacters = "@characters"
 	guardZone       = "@zone"
-	guardOffset     = "@offset"
 	guardMap        = "@map"
 )
 
@@ -50,25 +47,6 @@ func withCharacters(v ref.Val) ref.Val {
 		return types.NoSuchOverloadErr()
 	}
 	return v
-}
-
-var errLocalZone = errors.New(`each node has its own local time; name a zone, such as "Europe/Paris" or "+01:00"`)
-
-func namedZone(v ref.Val) ref.Val {
-	if name, _ := v.(types.String); name == "Local" || strings.Contains(strings.ToLower(string(name)), "localtime") {
-		return types.WrapErr(errLocalZone)
-	}
-	return v
-}
-
-// fixedOffset unties a timestamp from the node's zone, which Go gives to any whose offset happens to fit.
-func fixedOffset(v ref.Val) ref.Val {
-	t, ok := v.(types.Timestamp)
-	if !ok || t.Location() == time.UTC {
-		return v
-	}
-	_, offset := t.Zone()
-	return types.Timestamp{Time: t.In(time.FixedZone("", offset))}
 }
 
 func asLiteralMap(v ref.Val) ref.Val { return literalMap{v.(traits.Mapper)} }
@@ -108,22 +86,13 @@ func addGuards(tree *ast.AST) {
 			}
 		case "charAt", "substring", "lowerAscii", "upperAscii", "indexOf", "lastIndexOf", "matches", "size":
 			wrap(operands[0], guardCharacters)
-		case "timestamp":
-			wrap(node, guardOffset)
 		default:
 			if zone := zoneOf(call); zone != nil {
-				wrap(zone, guardZone)
+				id++
+				node.SetKindCase(factory.NewMemberCall(0, call.FunctionName(), factory.NewCall(id, guardZone, call.Target(), zone)))
 			}
 		}
 	}
-}
-
-// zoneOf returns the argument of a call such as getHours(zone), or nil.
-func zoneOf(call ast.CallExpr) ast.Expr {
-	if strings.HasPrefix(call.FunctionName(), "get") && len(call.Args()) == 1 {
-		return call.Args()[0]
-	}
-	return nil
 }
 
 var (
@@ -137,8 +106,10 @@ var (
 func checkLiterals(tree *ast.AST, source string) error {
 	runes := []rune(source)
 	for _, node := range nodesOf(tree.Expr()) {
-		if zone := zoneOf(node.AsCall()); zone != nil && zone.Kind() == ast.LiteralKind && types.IsError(namedZone(zone.AsLiteral())) {
-			return errLocalZone
+		if zone := zoneOf(node.AsCall()); zone != nil {
+			if name, _ := zone.AsLiteral().(types.String); isLocal(string(name)) {
+				return errLocalZone
+			}
 		}
 		if _, isText := node.AsLiteral().(types.String); !isText {
 			continue

@@ -25,15 +25,14 @@ import (
 const (
 	bytesPerStep = 16
 	// A row may take baseSteps, and stepsPerByte for each of its bytes up to maxSteps.
+	// That pays for a loop of some 200 steps over the shortest items, or for patterns of some 2,000 parts over every byte.
 	baseSteps    = 10_000
-	stepsPerByte = 16
+	stepsPerByte = 128
 	maxSteps     = 10_000_000
 	// yieldSteps is about a tenth of a millisecond.
 	yieldSteps = 2048
 	// maxPatternSize bounds the instructions of an expression's regular expressions, which take memory before any row is charged.
 	maxPatternSize = 20_000
-	// zonePasses charges a few hundred steps for the name of a time zone, whose file CEL reads at every call.
-	zonePasses = 256
 )
 
 // ErrTooCostly ends a query. It is not about one row: the expression would take too long over many.
@@ -178,8 +177,6 @@ func costlyArguments(call ast.CallExpr) (arguments []ast.Expr, passes int, _ err
 		return nil, 0, nil
 	case celoperators.Index, celoperators.OptIndex: // a name is hashed
 		return slices.DeleteFunc(arguments[1:], isLiteral), 1, nil
-	case "getFullYear", "getMonth", "getDayOfYear", "getDayOfMonth", "getDate", "getDayOfWeek", "getHours", "getMinutes", "getSeconds", "getMilliseconds":
-		return arguments[1:], zonePasses, nil
 	case celoperators.Equals, celoperators.NotEquals, celoperators.Less, celoperators.LessEquals, celoperators.Greater, celoperators.GreaterEquals:
 		if slices.ContainsFunc(arguments, isLiteral) {
 			return nil, 0, nil

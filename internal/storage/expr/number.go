@@ -103,10 +103,9 @@ func (n *exact) Equal(other ref.Val) ref.Val {
 var unaryFunctions = map[string]func(ref.Val) ref.Val{
 	celoperators.Negate: negate,
 	"type":              typeOf,
+	"timestamp":         toTimestamp,
 	guardFields:         withFields,
 	guardCharacters:     withCharacters,
-	guardZone:           namedZone,
-	guardOffset:         fixedOffset,
 	guardMap:            asLiteralMap,
 }
 
@@ -183,8 +182,9 @@ func round(v, places ref.Val) ref.Val {
 
 const maxRoundedPlaces = 40
 
-// operators replace CEL's.
+// operators replace CEL's, or are guards.
 var operators = map[string]func(a, b ref.Val) ref.Val{
+	guardZone:                  wallClock,
 	celoperators.Equals:        equal,
 	celoperators.NotEquals:     notEqual,
 	celoperators.In:            isIn,

@@ -26,7 +26,7 @@ type Selection struct {
 
 // Select compiles a lookup. Its error is INVALID.
 func Select(q *pb.IndexLookup) (*Selection, error) {
-	on, err := Compile(q.On, Values, Columns)
+	on, err := CompileAccepted(q.On, Values, Columns)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,9 +24,6 @@ import (
 //
 // A row is posted under its own tuple. It is posted again for each string that spells a number or a truth value, since a
 // filter that compares the two cannot judge the row (equal.go), and a lookup must count it.
-
-// TupleEncoding must change whenever some expression would give some row other tuples. Nodes then build their postings again.
-const TupleEncoding = 1
 
 // The first byte of a cell, in the order of the index.
 const (
@@ -63,7 +61,7 @@ func compileColumns(environment *cel.Env, source string, scope Scope) (*Expr, er
 		if err != nil {
 			return nil, fmt.Errorf("in column %d, %w", i+1, err)
 		}
-		e.columns = append(e.columns, compiled)
+		e.columns, e.doubt = append(e.columns, compiled), cmp.Or(e.doubt, compiled.doubt)
 	}
 	return e, nil
 }

@@ -108,8 +108,8 @@ func (p *Postings) open(e *Engine) error {
 			return errors.Join(fmt.Errorf("it holds the malformed segment of postings %q: %w", it.Key(), pb.ErrUnknown), it.Close())
 		}
 		p.lastID = max(p.lastID, id)
-		columns, err := expr.Compile(record.On, expr.Values, expr.Columns)
-		if err != nil || !record.Ready || record.Encoding != expr.TupleEncoding {
+		columns, err := expr.CompileAccepted(record.On, expr.Values, expr.Columns)
+		if err != nil || !record.Ready || record.Encoding != columns.Edition() {
 			b.dropPostings(name)
 			continue
 		}
@@ -178,7 +178,7 @@ func (b *Batch) dropPostings(name []byte) {
 func (s *segment) save(b *Batch) {
 	s.savedGarbage = s.garbage.Load()
 	record, err := (&pb.PostingSegment{
-		On: s.family.on, Encoding: expr.TupleEncoding, Span: s.span, Extent: s.extent, Ready: s.ready,
+		On: s.family.on, Encoding: s.family.columns.Edition(), Span: s.span, Extent: s.extent, Ready: s.ready,
 		PastUntil: s.pastUntil.Load(), Versions: s.versions.Load(), Garbage: s.savedGarbage,
 	}).MarshalVT()
 	b.check(errors.Join(err, b.batch.Set(appendPrefix(nil, regionOwn, append([]byte{segmentPart}, s.name...)), record, nil)))

@@ -126,7 +126,7 @@ type Build struct {
 
 // Begin starts to build a piece. It returns nil if that cannot be done yet.
 func (p *Postings) Begin(piece Piece) (*Build, error) {
-	columns, err := expr.Compile(piece.On, expr.Values, expr.Columns)
+	columns, err := expr.CompileAccepted(piece.On, expr.Values, expr.Columns)
 	if err != nil {
 		return nil, err
 	}

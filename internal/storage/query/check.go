@@ -52,15 +52,15 @@ type entry struct {
 	amount apd.Decimal
 }
 
-// CompileCheck refuses a rule whose expressions are not valid.
+// CompileCheck refuses a new rule whose expressions are not valid.
 func CompileCheck(rule *pb.CheckRule) error {
-	_, err := compileRule(rule)
+	_, err := compileRule(rule, expr.Compile)
 	return err
 }
 
-func compileRule(rule *pb.CheckRule) (r compiledRule, err error) {
+func compileRule(rule *pb.CheckRule, compiler func(string, expr.Scope, expr.Result) (*expr.Expr, error)) (r compiledRule, err error) {
 	compile := func(source string, result expr.Result) *expr.Expr {
-		compiled, failed := expr.Compile(source, expr.Values, result)
+		compiled, failed := compiler(source, expr.Values, result)
 		err = cmp.Or(err, failed)
 		return compiled
 	}
@@ -73,7 +73,7 @@ func compileRule(rule *pb.CheckRule) (r compiledRule, err error) {
 
 func (p *page) check(q *pb.CheckQuery) (_ *pb.PageResult, err error) {
 	c := &checkPage{page: p, query: q, row: expr.Row{Yield: p.reader.Yield}}
-	if c.rule, err = compileRule(q.Rule); err != nil {
+	if c.rule, err = compileRule(q.Rule, expr.CompileAccepted); err != nil {
 		return nil, err
 	}
 	if window := p.request.GetVersions(); window == nil {

@@ -25,15 +25,19 @@ type setter struct {
 	old, output []byte
 }
 
-// CheckSet refuses expressions that are not valid.
+// CheckSet refuses a new fix whose expressions are not valid.
 func CheckSet(set *pb.FixSet) error {
-	_, err := compileSet(set)
-	return err
+	s, err := compileSet(set)
+	if err != nil {
+		return err
+	}
+	_, err = expr.Compile(set.Where, expr.Fixes, expr.Condition)
+	return cmp.Or(err, s.assignments.Doubt())
 }
 
 func compileSet(set *pb.FixSet) (s *setter, err error) {
 	s = new(setter)
-	if s.where, err = expr.Compile(set.Where, expr.Fixes, expr.Condition); err != nil {
+	if s.where, err = expr.CompileAccepted(set.Where, expr.Fixes, expr.Condition); err != nil {
 		return nil, err
 	} else if s.assignments, err = expr.CompileAssignments(set.Assignments); err != nil {
 		return nil, err
