@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -60,7 +61,7 @@ type Check struct {
 	Withheld bool
 	// Some changes after SkippedAfter and up to SkippedUntil were never judged, since their history had gone.
 	SkippedAfter, SkippedUntil Timestamp
-	// Breaks counts those of all writers. Writers has up to 100 of those, by their first break.
+	// Breaks counts those of all writers. Writers has up to 1,000 of those, by their first break.
 	Breaks  uint64
 	Writers []CheckWriter
 }
@@ -177,9 +178,28 @@ func (cs Checks) List(ctx context.Context) ([]Check, error) {
 	return checksOf(resp.GetChecks()), err
 }
 
-// Clear forgets a check's breaks, which ends its alert. Its freezes stay until they are released or expire.
+// Clear forgets all of a check's breaks, seen or not, which ends its alert. Its freezes stay until they are released or expire.
 func (cs Checks) Clear(ctx context.Context, name string) error {
 	_, err := cs.c.ask(ctx, &pb.Request{Op: &pb.Request_ClearCheck{ClearCheck: &pb.ClearCheck{Name: name}}})
+	return err
+}
+
+// ClearUntil is Clear for someone who has seen the check as of its Checked. If it has found a later break, the error is ErrConflict.
+func (cs Checks) ClearUntil(ctx context.Context, name string, checked Timestamp) error {
+	if checked <= 0 {
+		return errorf(ErrInvalid, "say up to which time the check's breaks have been seen")
+	} else if open, err := cs.c.reached(ctx, pb.GateClearSeen); err != nil {
+		return err
+	} else if !open { // an older node cannot compare, so the breaks of the last few milliseconds may go unseen
+		c, err := cs.Get(ctx, name)
+		if err == nil && slices.ContainsFunc(c.Writers, func(w CheckWriter) bool { return w.Breaks > 0 && w.Last > checked }) {
+			err = errorf(ErrConflict, "the check %q has found more since you looked, so nothing was cleared; look at it again", name)
+		}
+		if checked = 0; err != nil {
+			return err
+		}
+	}
+	_, err := cs.c.ask(ctx, &pb.Request{Op: &pb.Request_ClearCheck{ClearCheck: &pb.ClearCheck{Name: name, Until: int64(checked)}}})
 	return err
 }
 

@@ -66,4 +66,4 @@ These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.
 | History | A check pins none. If it falls out of the retention window it skips ahead, and says which times it missed. The counts last until it is cleared, but the breaks can be listed only as long as their history is kept. |
 | Erasures | A check stores counts, and no key or value. It leaves out erased rows, and the transactions of a sum that wrote one. Its own expressions stay as they were given, so quote no personal data in them. |
 | Backups | They keep the declarations. A restored cluster starts each check afresh, from the end of the restore. |
-| Limits | 64 checks in a cluster, and 16 for a user who does not administer it. Each has up to 16 terms and 16 KiB, and names 100 writers. |
+| Limits | 64 checks in a cluster, and 16 for a user who does not administer it. Each has up to 16 terms and 16 KiB, and names 100 writers ([now 1,000](bugs/check-forgot-writers-past-a-hundred.md)). |

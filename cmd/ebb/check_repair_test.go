@@ -47,3 +47,19 @@ func TestAdviceNamesAFileOfKeysAgain(t *testing.T) {
 	listing := s.run("ebb rewind --keys-from 'my keys' --key-column id --delimiter ';' --only-tag bad --dry-run | grep -e '--transactions$'").suggested("ebb rewind")
 	s.run("%s", listing).says("k1")
 }
+
+func TestClearEndsOnlyTheBreaksThatWereShown(t *testing.T) {
+	t.Parallel()
+	s, cluster := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb check add books --term a/=value; ebb put a/1 5 --tag v5; %s", awaitCheck("books", "v5"))
+	stale := s.run("ebb check show books").suggested("ebb check clear")
+	form := s.run(`curl -s 'http://%s/console/checks' | grep -o 'name="until" value="[0-9]*' | tr -dc 0-9`, cluster.Endpoints()[0]).stdout
+	s.run("ebb put a/2 5 --tag v6; %s", awaitCheck("books", "v6"))
+	s.exits(1, "%s", stale).says("found more")
+	s.run("curl -s -d name=books -d until=%s 'http://%s/console/checks/clear'", form, cluster.Endpoints()[0]).says("found more")
+	s.onTerminal("ebb check clear books").answer("Forget 2 breaks?", "n\n").exits(1).says("v6")
+
+	fresh := s.run("ebb check show books").says("v5", "v6").suggested("ebb check clear")
+	s.run("ebb txn --tag repair del a/1 del a/2; %s; %s", awaitCheck("books", "repair"), fresh)
+	s.run("ebb check").says("watching")
+}

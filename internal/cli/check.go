@@ -3,7 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -40,17 +40,54 @@ func checkCommand(root *app) *cobra.Command {
 		Use: "list", Short: "List the checks", Example: "  ebb check list", Args: arguments(0, 0), RunE: list,
 	}, &cobra.Command{
 		Use: "show NAME", Short: "Show who has broken a check, and how to repair that", Example: "  ebb check show tax", Args: arguments(1, 1), RunE: a.named(a.show),
-	}, a.changeCommand("clear", "Forget a check's breaks, which ends its alert", "Cleared", client.Checks.Clear),
-		a.changeCommand("remove", "End a check", "Removed", client.Checks.Remove))
+	}, a.clearCommand(), a.changeCommand("remove", "End a check", "Removed", func(ctx context.Context, name string, _ client.Check) error {
+		return a.checks().Remove(ctx, name)
+	}))
 	return cmd
 }
 
-func (a checkCommands) changeCommand(verb, short, did string, change func(client.Checks, context.Context, string) error) *cobra.Command {
+func (a checkCommands) clearCommand() *cobra.Command {
+	var until timeFlag
+	cmd := a.changeCommand("clear", "Forget a check's breaks, which ends its alert", "Cleared", func(ctx context.Context, name string, c client.Check) error {
+		seen, err := a.fixedInstant(ctx, until)
+		switch {
+		case err != nil:
+			return err
+		case seen != 0:
+			return a.checks().ClearUntil(ctx, name, seen)
+		case c.Checked == 0: // its user may not see it
+			return a.checks().Clear(ctx, name)
+		}
+		if err := a.showBeforeClearing(ctx, c); err != nil {
+			return err
+		}
+		return a.checks().ClearUntil(ctx, name, c.Checked)
+	})
+	until.add(cmd, "until", "refuse if it has found a break after time `T` (default: show the breaks first, and ask if on a terminal)")
+	return cmd
+}
+
+func (a checkCommands) showBeforeClearing(ctx context.Context, c client.Check) error {
+	if c.Breaks == 0 {
+		return nil
+	}
+	out := checkCommands{a.aside()}
+	out.printWriters(ctx, c)
+	if _ = out.stdout.Flush(); !isTerminal(a.stdin) {
+		return nil
+	}
+	return out.confirm(ctx, "Forget "+text.Count(c.Breaks, "break")+"?")
+}
+
+func (a checkCommands) changeCommand(verb, short, did string, change func(context.Context, string, client.Check) error) *cobra.Command {
 	return &cobra.Command{
 		Use: verb + " NAME", Short: short, Example: "  ebb check " + verb + " tax", Args: arguments(1, 1),
 		RunE: a.named(func(ctx context.Context, args []string) error {
-			c, _ := a.checks().Get(ctx, args[0]) // its owner may change it without the right to see it
-			if err := change(a.checks(), ctx, args[0]); err != nil {
+			c, err := a.checks().Get(ctx, args[0])
+			if err != nil && !errors.Is(err, client.ErrDenied) { // its owner may change it without the right to see it
+				return err
+			}
+			if err := change(ctx, args[0], c); err != nil {
 				return err
 			}
 			if a.done(); a.json {

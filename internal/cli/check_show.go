@@ -122,7 +122,7 @@ func (a checkCommands) printRepairs(ctx context.Context, c client.Check) {
 	if more := len(breakers) - shownRepairs; more > 0 {
 		a.printf("Those leave the breaks of %s. Repair each in the same way, with its own tag.", text.Count(more, "more writer"))
 	}
-	a.printf("Once it is repaired, end the alert:\n  %s", a.commandOn(c.Name, "check", "clear"))
+	a.printf("Once it is repaired, end the alert:\n  %s", a.commandOn(c.Name, "check", "clear", "--until", c.Checked.String()))
 }
 
 func (a checkCommands) offerRepair(c client.Check, repair view.CheckRepair) {

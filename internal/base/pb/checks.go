@@ -36,11 +36,6 @@ func (t *CheckTally) Add(other *CheckTally) {
 	t.Breaks, t.Mends, t.Unsure, t.Last = t.Breaks+other.Breaks, t.Mends+other.Mends, t.Unsure+other.Unsure, max(t.Last, other.Last)
 }
 
-// IsRepairTag reports whether a tag is that of a rewind, a fix or a restore.
-func IsRepairTag(tag string) bool {
-	return RewindOfTag(tag) != 0 || FixOfTag(tag) != 0 || strings.HasPrefix(tag, RestoreTagPrefix)
-}
-
 // Withheld reports whether the check was asked to freeze but will not, since the data broke it from the start.
 func (s *CheckStatus) Withheld() bool {
 	return s.GetCheck().GetFreezeAfter() > 0 && s.GetProgress().GetExisting() > 0 && !s.Check.AcceptExisting

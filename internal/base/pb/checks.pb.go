@@ -566,9 +566,11 @@ func (x *RemoveCheck) GetRights() *CheckRights {
 
 // ClearCheck forgets what a check has found.
 type ClearCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Rights        *CheckRights           `protobuf:"bytes,2,opt,name=rights,proto3" json:"rights,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rights *CheckRights           `protobuf:"bytes,2,opt,name=rights,proto3" json:"rights,omitempty"`
+	// If set, it is refused if the check has found anything after this timestamp. It needs cluster version 7.
+	Until         int64 `protobuf:"varint,3300,opt,name=until,proto3" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *ClearCheck) GetRights() *CheckRights {
 		return x.Rights
 	}
 	return nil
+}
+
+func (x *ClearCheck) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
 }
 
 type ListChecks struct {
@@ -998,11 +1007,12 @@ const file_checks_proto_rawDesc = "" +
 	"\x06rights\x18\x02 \x01(\v2\x13.ebb.v1.CheckRightsR\x06rights\"N\n" +
 	"\vRemoveCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06rights\x18\x02 \x01(\v2\x13.ebb.v1.CheckRightsR\x06rights\"M\n" +
+	"\x06rights\x18\x02 \x01(\v2\x13.ebb.v1.CheckRightsR\x06rights\"d\n" +
 	"\n" +
 	"ClearCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x06rights\x18\x02 \x01(\v2\x13.ebb.v1.CheckRightsR\x06rights\"M\n" +
+	"\x06rights\x18\x02 \x01(\v2\x13.ebb.v1.CheckRightsR\x06rights\x12\x15\n" +
+	"\x05until\x18\xe4\x19 \x01(\x03R\x05until\"M\n" +
 	"\n" +
 	"ListChecks\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +

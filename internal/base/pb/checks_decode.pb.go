@@ -197,6 +197,8 @@ func (m *ClearCheck) decode(data []byte, borrow bool) error {
 			m.Name = d.string()
 		case 2:
 			d.check(orNew(&m.Rights).decode(d.delimited(), borrow))
+		case 3300:
+			m.Until = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -228,6 +228,7 @@ func (m *ClearCheck) CloneVT() *ClearCheck {
 	r := new(ClearCheck)
 	r.Name = m.Name
 	r.Rights = m.Rights.CloneVT()
+	r.Until = m.Until
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -931,6 +932,15 @@ func (m *ClearCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Until != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Until))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Rights != nil {
 		size, err := m.Rights.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1418,6 +1428,9 @@ func (m *ClearCheck) SizeVT() (n int) {
 	if m.Rights != nil {
 		l = m.Rights.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Until != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Until))
 	}
 	n += len(m.unknownFields)
 	return n

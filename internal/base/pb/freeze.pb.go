@@ -44,7 +44,9 @@ type Freeze struct {
 	// Policy.skipped as of when expires was set. Since cluster version 5; a freeze without it expires by cluster time alone.
 	Skipped *int64 `protobuf:"varint,10,opt,name=skipped,proto3,oneof" json:"skipped,omitempty"`
 	// Only in a range's log: the freeze has expired, and is to be forgotten. Since cluster version 5.
-	Ended         bool `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	Ended bool `protobuf:"varint,11,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Only in the meta range: the check that added it in the owner's name. Since cluster version 7.
+	Check         string `protobuf:"bytes,3300,opt,name=check,proto3" json:"check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Freeze) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *Freeze) GetCheck() string {
+	if x != nil {
+		return x.Check
+	}
+	return ""
 }
 
 // AddFreeze adds a freeze or makes it last longer, and returns it once it holds in every range.
@@ -364,7 +373,7 @@ var File_freeze_proto protoreflect.FileDescriptor
 const file_freeze_proto_rawDesc = "" +
 	"\n" +
 	"\ffreeze.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\x1a\ffilter.proto\"\xb5\x02\n" +
+	"data.proto\x1a\ffilter.proto\"\xcc\x02\n" +
 	"\x06Freeze\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05added\x18\x02 \x01(\x03R\x05added\x12\"\n" +
@@ -377,7 +386,8 @@ const file_freeze_proto_rawDesc = "" +
 	"\apartial\x18\t \x01(\bR\apartial\x12\x1d\n" +
 	"\askipped\x18\n" +
 	" \x01(\x03H\x00R\askipped\x88\x01\x01\x12\x14\n" +
-	"\x05ended\x18\v \x01(\bR\x05endedB\n" +
+	"\x05ended\x18\v \x01(\bR\x05ended\x12\x15\n" +
+	"\x05check\x18\xe4\x19 \x01(\tR\x05checkB\n" +
 	"\n" +
 	"\b_skipped\"}\n" +
 	"\tAddFreeze\x12\x12\n" +

@@ -31,6 +31,8 @@ func (m *Freeze) decode(data []byte, borrow bool) error {
 			m.Skipped = new(int64(d.varint()))
 		case 11:
 			m.Ended = d.varint() != 0
+		case 3300:
+			m.Check = d.string()
 		default:
 			d.unknown(&m.unknownFields)
 		}

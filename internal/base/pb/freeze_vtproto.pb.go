@@ -31,6 +31,7 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.At = m.At
 	r.Partial = m.Partial
 	r.Ended = m.Ended
+	r.Check = m.Check
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -165,6 +166,17 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Check) > 0 {
+		i -= len(m.Check)
+		copy(dAtA[i:], m.Check)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Check)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Ended {
 		i--
@@ -489,6 +501,10 @@ func (m *Freeze) SizeVT() (n int) {
 	}
 	if m.Ended {
 		n += 2
+	}
+	l = len(m.Check)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

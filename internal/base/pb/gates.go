@@ -53,6 +53,10 @@ const (
 	GatePinGrants Gate = Version7
 	// GateScriptSearch is for SearchBackup.deletions and others. It would refuse them.
 	GateScriptSearch Gate = Version7
+	// GateCheckFreezes is for Freeze.check. It could not read such a record.
+	GateCheckFreezes Gate = Version7
+	// GateClearSeen is for ClearCheck.until. It would refuse it.
+	GateClearSeen Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

@@ -14,7 +14,7 @@ import (
 
 const (
 	// restorePrefix is followed by an id, and holds a pb.LiveRestore.
-	restorePrefix = "backup/restore/"
+	restorePrefix = pb.RestoreRecordPrefix
 	// keptRestores bounds those records.
 	keptRestores = 100
 )

@@ -54,8 +54,8 @@ func (l *listing) read(ctx context.Context, w *interval) (uint64, error) {
 		})
 	}
 	if err == nil {
-		err = w.imbalances(ctx, found.GetBuckets(), func(found imbalance) error {
-			part.take(found.steps)
+		err = w.imbalances(ctx, found.GetBuckets(), func(steps []*pb.Break) error {
+			part.take(steps)
 			return nil
 		})
 	}

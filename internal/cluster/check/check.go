@@ -6,7 +6,7 @@
 //   - records.go has the declarations, and who may do what with them.
 //   - interval.go reads one interval, or the rows as of one moment.
 //   - sums.go decides which unbalanced transactions are to blame.
-//   - run.go follows the intervals, and save.go commits what they have shown.
+//   - run.go follows the intervals, and save.go commits what they have shown. writers.go counts that by writer.
 //   - dispatch.go keeps a node running each check.
 //   - breaks.go lists the breaks. They are not stored, but worked out again from the history.
 //

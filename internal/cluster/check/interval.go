@@ -113,15 +113,8 @@ func (w *interval) total(ctx context.Context, bucketBits uint32) (_ *pb.CheckFin
 
 func (w *interval) isDivisible() bool { return w.from != 0 && w.to-w.from > 1 }
 
-// imbalance is some groups' steps that do not cancel, in commit order.
-type imbalance struct {
-	steps []*pb.Break
-	// excused has the commits that replaced a row that could not be judged, so their steps are not all known.
-	excused map[pb.CommitKey]bool
-}
-
-// imbalances passes on the steps that do not cancel in some buckets of keys.MaxBucketBits. All of a group's come together.
-func (w *interval) imbalances(ctx context.Context, buckets []uint32, take func(imbalance) error) error {
+// imbalances passes on the steps that do not cancel in some buckets of keys.MaxBucketBits. All of a group's come together, in commit order.
+func (w *interval) imbalances(ctx context.Context, buckets []uint32, take func([]*pb.Break) error) error {
 	if len(buckets) == 0 {
 		return nil
 	}
@@ -131,11 +124,7 @@ func (w *interval) imbalances(ctx context.Context, buckets []uint32, take func(i
 		q.ListBuckets[bucket/8] |= 1 << (bucket % 8)
 	}
 	var sum rows.Steps
-	found := imbalance{excused: map[pb.CommitKey]bool{}}
 	err := w.read(ctx, w.check.Spans, q, func(page *pb.PageResult) error {
-		for _, b := range page.Findings.GetExcuses() {
-			found.excused[b.Commit()] = true
-		}
 		for _, b := range page.Findings.GetSteps() {
 			amount, err := amountOf(b)
 			if err != nil {
@@ -155,13 +144,14 @@ func (w *interval) imbalances(ctx context.Context, buckets []uint32, take func(i
 		}
 		return err
 	}
-	if err == nil {
-		found.steps, err = w.withoutErased(ctx, sum.Left())
-	}
 	if err != nil {
 		return err
 	}
-	return take(found)
+	steps, err := w.withoutErased(ctx, sum.Left())
+	if err != nil {
+		return err
+	}
+	return take(steps)
 }
 
 // withoutErased leaves out the steps of the commits that wrote keys which have been erased since. What is left of those need not cancel.

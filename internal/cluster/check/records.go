@@ -197,10 +197,24 @@ func (s *Service) clear(ctx context.Context, call *pb.Call, c *pb.ClearCheck) er
 		if i := slices.IndexFunc(p.Writers, isFreezing); i >= 0 && !p.Suspended {
 			return pb.Errorf(pb.Code_UNAVAILABLE, "the check is still adding the freeze %q", p.Writers[i].Freeze)
 		}
+		if c.Until != 0 && foundAfter(p, c.Until) {
+			return pb.Errorf(pb.Code_CONFLICT, "the check %q has found more since you looked, so nothing was cleared; look at it again", c.Name)
+		}
 		p.Total, p.Writers, p.SkippedAfter, p.SkippedUntil = nil, nil, 0, 0
 		tx.PutMessage(progressPrefix+c.Name, p)
 		return nil
 	})
+}
+
+// foundAfter reports whether a check may have counted a break, or skipped a time, after a timestamp. A repair's mends do not count.
+func foundAfter(p *pb.CheckProgress, seen int64) bool {
+	var shown uint64
+	for _, w := range p.Writers {
+		if w.Tally.Last <= seen {
+			shown += w.Tally.Breaks
+		}
+	}
+	return p.SkippedUntil > seen || p.Total.GetLast() > seen && shown < p.Total.GetBreaks()
 }
 
 // list returns the checks that the caller may see.

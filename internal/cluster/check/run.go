@@ -76,7 +76,7 @@ func (r *run) step() (time.Duration, error) {
 	}
 	_ = r.tendSurvey() // one that has failed is tried again
 	now := r.Clock.Now()
-	w := &interval{Service: r.Service, check: r.saved.Check, from: r.checked, to: min(now, r.checked+r.pacer.width)}
+	w := &interval{Service: r.Service, check: r.saved.Check, from: r.checked, to: r.endOfInterval(now)}
 	if w.to <= w.from {
 		return pollInterval, nil
 	}
@@ -150,12 +150,12 @@ func (r *run) judgeSums(w *interval, tallies *rows.Findings) error {
 		return err
 	}
 	l := ledger{changed: map[string]*apd.Decimal{}, tallies: tallies}
-	err = w.imbalances(r.ctx, found.GetBuckets(), func(found imbalance) error {
+	err = w.imbalances(r.ctx, found.GetBuckets(), func(steps []*pb.Break) error {
 		if r.forgetIfErased(w); r.sums != nil && len(l.changed) > r.limits.sums/64 {
 			r.sums, r.overflowed = nil, true
 		}
 		l.before = r.sums
-		return l.judge(found)
+		return l.judge(steps)
 	})
 	if r.forgetIfErased(w); err != nil || r.sums == nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,8 +18,6 @@ import (
 )
 
 const (
-	// maxWriters bounds those that a check names.
-	maxWriters = 100
 	// saveTimeout outlasts a failover of the meta range, so that a run need not survey again after one.
 	saveTimeout = 30 * time.Second
 	// freezeTimeout bounds one try at putting a freeze in force.
@@ -114,39 +113,40 @@ func (r *run) save(o outcome) error {
 		if o.skippedAfter != 0 {
 			p.SkippedAfter, p.SkippedUntil = cmp.Or(p.SkippedAfter, o.skippedAfter), r.checked
 		}
-		for _, t := range o.tallies {
-			if w := count(p, t); w != nil && strike(status, w, t) {
-				if err := recordFreeze(tx, status.Check, w); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
+		return r.blame(tx, status, o.tallies)
 	})
 }
 
-// count adds a tally to a check's progress, and returns its writer. If there are too many, that takes the place of the one with the fewest breaks.
-func count(p *pb.CheckProgress, t *pb.CheckTally) *pb.CheckProgress_Writer {
-	p.Total = cmp.Or(p.Total, new(pb.CheckTally))
-	p.Total.Add(t)
-	i := slices.IndexFunc(p.Writers, func(w *pb.CheckProgress_Writer) bool { return w.Tally.Tag == t.Tag && w.Tally.User == t.User })
-	if i < 0 && len(p.Writers) >= maxWriters {
-		least := -1
-		for j, w := range p.Writers {
-			if !isFreezing(w) && (least < 0 || w.Tally.Breaks < p.Writers[least].Tally.Breaks) {
-				least = j
-			}
+// blame counts some tallies, and records the freezes that they call for.
+func (r *run) blame(tx *meta.Tx, status *pb.CheckStatus, tallies []*pb.CheckTally) error {
+	due := map[*pb.CheckProgress_Writer]bool{}
+	for i, w := range count(status.Progress, tallies) {
+		if repair, err := isRepair(tx, tallies[i]); err != nil {
+			return err
+		} else if !repair && strike(status, w, tallies[i]) {
+			due[w] = true
 		}
-		if least < 0 {
-			return nil
+	}
+	forgetIdle(status.Progress, due)
+	for _, w := range status.Progress.Writers {
+		if !due[w] {
+			continue
+		} else if err := r.recordFreeze(tx, status.Check, w); err != nil {
+			return err
 		}
-		p.Writers = slices.Delete(p.Writers, least, least+1)
 	}
-	if i < 0 {
-		i, p.Writers = len(p.Writers), append(p.Writers, &pb.CheckProgress_Writer{Tally: &pb.CheckTally{Tag: t.Tag, User: t.User}})
+	return nil
+}
+
+// isRepair reports whether a tally is that of a rewind, a fix or a restore. Anyone may write with the tag of a restore that a client of
+// release 0.5.0 makes, so that counts only while the cluster's record shows such a restore at work.
+func isRepair(tx *meta.Tx, t *pb.CheckTally) (bool, error) {
+	id, restores := strings.CutPrefix(t.Tag, pb.RestoreTagPrefix)
+	if !restores {
+		return pb.RewindOfTag(t.Tag) != 0 || pb.FixOfTag(t.Tag) != 0, nil
 	}
-	p.Writers[i].Tally.Add(t)
-	return p.Writers[i]
+	record, err := tx.Get(pb.RestoreRecordPrefix + id) // it is written after each part
+	return record.At != 0 && t.First <= record.At+time.Minute.Microseconds(), err
 }
 
 // strike counts a writer's new breaks towards a freeze, and reports whether that is due. Those that its last freeze came too late for do not count.
@@ -155,15 +155,31 @@ func strike(status *pb.CheckStatus, w *pb.CheckProgress_Writer, t *pb.CheckTally
 	switch {
 	case c.FreezeAfter == 0, status.Progress.Surveyed == 0, status.Withheld():
 		return false
-	case pb.IsRepairTag(t.Tag), t.Tag == "" && !c.FreezeUntagged, t.First <= max(w.FrozenAt, c.Declared):
+	case t.Tag == "" && !c.FreezeUntagged, t.First <= max(w.FrozenAt, c.Declared):
 		return false
 	}
 	w.Strikes += t.Breaks - t.Unsure
 	return w.Strikes >= c.FreezeAfter
 }
 
+// endOfInterval returns the latest end for the next interval. A tally counts towards a freeze only if all of it came after the declaration
+// and after its writer's last freeze, so no interval may reach across one of those moments.
+func (r *run) endOfInterval(now int64) int64 {
+	end := min(now, r.checked+r.pacer.width)
+	stopAt := func(moment int64) {
+		if moment > r.checked {
+			end = min(end, moment)
+		}
+	}
+	stopAt(r.saved.Check.Declared)
+	for _, w := range r.saved.Progress.Writers {
+		stopAt(w.FrozenAt)
+	}
+	return end
+}
+
 // recordFreeze records a writer's freeze in the owner's name, or else why it cannot.
-func recordFreeze(tx *meta.Tx, c *pb.Check, w *pb.CheckProgress_Writer) error {
+func (r *run) recordFreeze(tx *meta.Tx, c *pb.Check, w *pb.CheckProgress_Writer) error {
 	if may, err := ownerMay(tx, c, pb.Grant_REWIND); !may {
 		w.FreezeError = fmt.Sprintf("user %q no longer has the rewind right over the check's keys", c.Owner)
 		return err
@@ -180,10 +196,14 @@ func recordFreeze(tx *meta.Tx, c *pb.Check, w *pb.CheckProgress_Writer) error {
 	if t.User != "" { // anyone can write under any tag
 		add.Filter.Users = []string{t.User}
 	}
-	f, err := freeze.Record(tx, c.Owner, add)
+	by := freeze.Adder{Owner: c.Owner}
+	if r.Known().Policy.Allows(pb.GateCheckFreezes) {
+		by.Check = c.Name
+	}
+	f, err := freeze.Record(tx, by, add)
 	if pb.Is(err, pb.Code_CONFLICT) {
 		add.Name += fmt.Sprint("/", t.Last)
-		f, err = freeze.Record(tx, c.Owner, add)
+		f, err = freeze.Record(tx, by, add)
 	}
 	if pb.Is(err, pb.Code_LIMIT) || pb.Is(err, pb.Code_CONFLICT) {
 		w.FreezeError = pb.AsError(err).Message
@@ -235,7 +255,7 @@ func (r *run) finishFreezes() error {
 		err = r.update(r.saved.Check.Name, func(tx *meta.Tx, status *pb.CheckStatus) error {
 			for _, w := range status.Progress.Writers {
 				if w.Freeze == due.Freeze && isFreezing(w) {
-					w.FrozenAt = cmp.Or(at, tx.Now())
+					w.FrozenAt = cmp.Or(at, w.FreezeAdded) // if it has ended already, every later break counts again
 				}
 			}
 			return nil

@@ -50,14 +50,14 @@ type ledger struct {
 	tallies *rows.Findings
 }
 
-func (l *ledger) judge(found imbalance) error {
-	for _, b := range found.steps {
+func (l *ledger) judge(steps []*pb.Break) error {
+	for _, b := range steps {
 		t := &pb.CheckTally{Tag: b.Tag, User: b.User, First: b.At, Last: b.At, FirstTransaction: b.Transaction}
 		worse, err := l.move(b)
 		switch {
 		case err != nil:
 			return err
-		case found.excused[b.Commit()] || l.before != nil && !worse:
+		case l.before != nil && !worse:
 			t.Mends = 1
 		case l.before == nil:
 			t.Breaks, t.Unsure = 1, 1
@@ -125,9 +125,9 @@ func (v *survey) run(ctx context.Context, w *interval) error {
 	if v.broken = found.GetBroken(); err != nil {
 		return err
 	}
-	return w.imbalances(ctx, found.GetBuckets(), func(found imbalance) error {
-		v.broken += uint64(len(found.steps))
-		for _, b := range found.steps {
+	return w.imbalances(ctx, found.GetBuckets(), func(steps []*pb.Break) error {
+		v.broken += uint64(len(steps))
+		for _, b := range steps {
 			sum, err := amountOf(b)
 			if err != nil {
 				return err

@@ -28,7 +28,10 @@ const (
 	prefix = "freeze/"
 	// maxPerOwner keeps one user's freezes from slowing every write, or from keeping out another's.
 	maxPerOwner = 64
-	longest     = 365 * 24 * time.Hour
+	// A check has places of its own for each user that it freezes, so that one user's many tags shield no other writer.
+	// maxPerFrozenUser bounds those of all an owner's checks, which may come and go.
+	maxPerCheck, maxPerFrozenUser = 256, 1024
+	longest                       = 365 * 24 * time.Hour
 )
 
 // Service serves the requests about freezes.
@@ -75,7 +78,7 @@ func (s Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.A
 	steps.Lap("timekeepers")
 	f := new(pb.Freeze)
 	err := s.Meta.For(call).Once(ctx, f, func(tx *meta.Tx) error {
-		next, err := Record(tx, owner, add)
+		next, err := Record(tx, Adder{Owner: owner}, add)
 		if err == nil {
 			proto.Reset(f)
 			proto.Merge(f, next)
@@ -99,8 +102,11 @@ func CheckTTL(ttl int64) error {
 	return nil
 }
 
+// Adder is a user, or a check that acts in a user's name.
+type Adder struct{ Owner, Check string }
+
 // Record is the first half of adding a freeze, for a caller that has more to commit with it. Finish is the second.
-func Record(tx *meta.Tx, owner string, add *pb.AddFreeze) (*pb.Freeze, error) {
+func Record(tx *meta.Tx, by Adder, add *pb.AddFreeze) (*pb.Freeze, error) {
 	live, expired, err := read(tx)
 	if err != nil {
 		return nil, err
@@ -112,7 +118,7 @@ func Record(tx *meta.Tx, owner string, add *pb.AddFreeze) (*pb.Freeze, error) {
 	if err != nil {
 		return nil, err
 	}
-	f, err := added(live, owner, add, tx.Now(), &skipped)
+	f, err := added(live, by, add, tx.Now(), &skipped)
 	if err == nil {
 		tx.PutMessage(prefix+f.Name, f)
 	}
@@ -167,15 +173,11 @@ func (s Service) enforce(ctx context.Context, f *pb.Freeze) (*pb.Freeze, error) 
 }
 
 // added returns the record that a request makes: a new freeze, or one of live that lasts longer.
-func added(live []*pb.Freeze, owner string, add *pb.AddFreeze, now int64, skipped *int64) (*pb.Freeze, error) {
-	f := &pb.Freeze{Name: add.Name, Added: now, Spans: add.Spans, Filter: add.Filter, Expires: now + add.Ttl, Skipped: skipped, Owner: owner}
+func added(live []*pb.Freeze, by Adder, add *pb.AddFreeze, now int64, skipped *int64) (*pb.Freeze, error) {
+	f := &pb.Freeze{Name: add.Name, Added: now, Spans: add.Spans, Filter: add.Filter, Expires: now + add.Ttl, Skipped: skipped, Owner: by.Owner, Check: by.Check}
 	old := named(live, add.Name)
 	if old == nil {
-		others := slices.DeleteFunc(slices.Clone(live), func(f *pb.Freeze) bool { return f.Owner != owner })
-		if len(others) >= maxPerOwner {
-			return nil, pb.Errorf(pb.Code_LIMIT, "a user may have at most %d freezes; release one first", maxPerOwner)
-		}
-		return f, nil
+		return f, checkRoom(live, f)
 	}
 	switch {
 	case old.Released:
@@ -189,6 +191,26 @@ func added(live []*pb.Freeze, owner string, add *pb.AddFreeze, now int64, skippe
 		old.Prolong(f)
 	}
 	return old, nil
+}
+
+// checkRoom refuses a new freeze if the places that it may take are full.
+func checkRoom(live []*pb.Freeze, f *pb.Freeze) error {
+	var alike, sameCheck int
+	for _, other := range live {
+		if other.Owner != f.Owner || (other.Check == "") != (f.Check == "") || f.Check != "" && !slices.Equal(other.Filter.GetUsers(), f.Filter.GetUsers()) {
+			continue
+		}
+		if alike++; other.Check == f.Check {
+			sameCheck++
+		}
+	}
+	switch {
+	case f.Check == "" && alike >= maxPerOwner:
+		return pb.Errorf(pb.Code_LIMIT, "a user may have at most %d freezes; release one first", maxPerOwner)
+	case sameCheck >= maxPerCheck || alike >= maxPerFrozenUser:
+		return pb.Errorf(pb.Code_LIMIT, "a check freezes at most %d tags of one user, and an owner's checks %d; freeze them all with --tag-prefix or --only-user", maxPerCheck, maxPerFrozenUser)
+	}
+	return nil
 }
 
 func (s Service) release(ctx context.Context, call *pb.Call, release *pb.ReleaseFreeze) error {

@@ -65,7 +65,7 @@ func (e *expected) note(event client.FeedEvent, what string, isBreak bool) {
 
 // replay applies a whole commit to the books, and notes what the two checks must make of it.
 func (s *Shop) replay(state books, event client.FeedEvent, tax, sum *expected) {
-	before, excused := s.sums(state), false
+	before := s.sums(state)
 	for _, w := range event.Writes {
 		key := string(w.Key)
 		old, existed := state[key]
@@ -74,7 +74,7 @@ func (s *Shop) replay(state books, event client.FeedEvent, tax, sum *expected) {
 		if delete(state, key); w.After.Exists {
 			state[key] = w.After.Value
 		}
-		if excused = excused || existed && !wasJudged; w.After.Exists && !taxed && (wasTaxed || !existed) {
+		if w.After.Exists && !taxed && (wasTaxed || !existed) {
 			tax.note(event, key, true)
 		}
 		if w.After.Exists && !judged && (wasJudged || !existed) {
@@ -84,7 +84,7 @@ func (s *Shop) replay(state books, event client.FeedEvent, tax, sum *expected) {
 	for customer, after := range s.sums(state) {
 		if was := before[customer]; after != was {
 			worse := max(after, -after) > max(was, -was) || after*was < 0
-			sum.note(event, fmt.Sprint(customer, " by ", float64(after-was)/10), worse && !excused)
+			sum.note(event, fmt.Sprint(customer, " by ", float64(after-was)/10), worse)
 		}
 	}
 }

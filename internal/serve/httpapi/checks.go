@@ -15,6 +15,9 @@ func init() {
 		})
 	register(change("POST /v1/checks", "addCheck", "Have the cluster watch that something holds"), addCheck)
 	register(change("POST /v1/checks/clear", "clearCheck", "Forget a check's breaks"), func(c *call, in *ClearCheckRequest) (result.ChangedCheck, error) {
+		if in.Until != 0 {
+			return result.ChangedCheck{Name: in.Name}, client.ChecksOf(c.DB).ClearUntil(c.ctx, in.Name, in.Until)
+		}
 		return result.ChangedCheck{Name: in.Name}, client.ChecksOf(c.DB).Clear(c.ctx, in.Name)
 	})
 	register(change("DELETE /v1/checks", "removeCheck", "End a check"), func(c *call, in *nameParams) (result.ChangedCheck, error) {
@@ -44,7 +47,8 @@ type TermChoice struct {
 
 // ClearCheckRequest names a check.
 type ClearCheckRequest struct {
-	Name string `json:"name"`
+	Name  string           `json:"name"`
+	Until client.Timestamp `json:"until,omitzero" doc:"The check's checked, as you saw it. If it has found a later break, nothing is cleared."`
 }
 
 func addCheck(c *call, in *CheckRequest) (result.Check, error) {

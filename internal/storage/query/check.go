@@ -226,10 +226,7 @@ func (c *checkPage) judgeChange(at *mvcc.Cursor, key []byte, ch *change, v mvcc.
 		c.judge(&c.before, key, at.Load(v))
 	}
 	switch {
-	case c.before.broken: // whoever writes a row that was broken already is not to blame
-		if len(c.query.ListBuckets) > 0 {
-			c.list(&c.lists.Excuses, ch.asBreak())
-		}
+	case c.before.broken: // whoever writes a row that was broken already is not to blame for the row
 	case c.after.broken && c.query.ListRows:
 		b := ch.asBreak()
 		b.Key, b.Reason = bytes.Clone(key), reason

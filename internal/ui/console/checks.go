@@ -81,7 +81,7 @@ func (v *visit) checkCard(c client.Check) checkCard {
 		card.Writers = append(card.Writers, v.breaker(c, w))
 	}
 	if (len(c.Writers) > 0 || c.SkippedUntil != 0) && v.mayRewind(c.Spans) {
-		card.Clear = new(card.Breaks.To("checks/clear"))
+		card.Clear = new(card.Breaks.To("checks/clear").With("until", c.Checked.String()))
 	}
 	return card
 }
@@ -155,9 +155,10 @@ func (v *visit) firstBreaks(c client.Check) (any, error) {
 }
 
 func (v *visit) clearCheck() error {
-	name, err := v.bytes("name")
-	if err == nil {
-		err = client.ChecksOf(v.db).Clear(v.ctx, string(name))
+	name, badName := v.bytes("name")
+	seen, err := v.exact("until")
+	if err = cmp.Or(badName, err); err == nil {
+		err = client.ChecksOf(v.db).ClearUntil(v.ctx, string(name), seen)
 	}
 	if err == nil {
 		v.redirect(v.Link("checks"))

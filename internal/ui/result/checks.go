@@ -27,7 +27,7 @@ type Check struct {
 	SkippedAfter   client.Timestamp `json:"skipped_after,omitzero"`
 	SkippedUntil   client.Timestamp `json:"skipped_until,omitzero" doc:"Some changes between the two times were never judged."`
 	Breaks         uint64           `json:"breaks"`
-	Writers        []CheckWriter    `json:"writers" doc:"Up to 100, by their first break."`
+	Writers        []CheckWriter    `json:"writers" doc:"Up to 1,000, by their first break."`
 }
 
 // CheckTerm gives each row under a prefix an amount and a group.

@@ -76,15 +76,20 @@ func CheckProblems(c client.Check, show func(client.Timestamp) string) (problems
 		problems = append(problems, fmt.Sprintf("it is %s behind; it waits while a range of its keys is down, and while it reads the existing rows", when.Duration(c.Lag.Round(time.Second))))
 	}
 	if c.Withheld {
-		problems = append(problems, "it freezes nobody, since "+CheckExisting(c)+", so it may be mistaken; correct it or the data and declare it again, or declare it with --accept-existing")
+		problems = append(problems, "it freezes nobody, since "+CheckExisting(c)+", so it may be mistaken; correct it or the data and declare it again, or have it accept the existing data (--accept-existing, or in the console “Freeze even if the data breaks it already”)")
 	}
 	if c.SkippedUntil != 0 {
 		problems = append(problems, fmt.Sprintf("some changes from %s to %s were never judged, since this cluster lacks their history", show(c.SkippedAfter), show(c.SkippedUntil)))
 	}
+	unnamed := c.Breaks
 	for _, w := range c.Writers {
-		if w.FreezeError != "" {
+		if unnamed -= w.Breaks; w.FreezeError != "" {
 			problems = append(problems, fmt.Sprintf("it could not freeze %s: %s", Tag(w.Tag), w.FreezeError))
 		}
+	}
+	if unnamed > 0 {
+		problems = append(problems, fmt.Sprintf("it has more writers than it can name, so it has forgotten who made %s, which count towards no freeze; "+
+			"list its breaks to see them all", text.Count(unnamed, "earlier break")))
 	}
 	return problems
 }
