@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,6 +21,8 @@ type Written struct {
 	// Versions is exact. Keys counts those whose newest version is the tag's, and is an estimate if a range has more than mostCounted.
 	Versions, Keys uint64
 	First, Last    int64
+	// Thinned says that Keys is such an estimate, so the tag may have some keys although it is 0.
+	Thinned bool
 	// Sample has some of those keys, at least about one in sampledKeys, in the order in which they were first written.
 	Sample [][]byte
 }
@@ -31,6 +34,8 @@ const (
 	sampledKeys, fewestSampled = 64, 16
 	// mostApart bounds the keys that are set apart.
 	mostApart = 4096
+	// A thinned count could miss all the keys of a tag that wrote at most rareKeys. So up to mostRare of those are set apart too.
+	rareKeys, mostRare = 256, 32 << 10
 )
 
 // newestCount finds the newest change of each key.
@@ -42,6 +47,9 @@ type newestCount struct {
 	tags    []Written
 	byTag   map[string]int32
 	sampled []int
+	// rare has every key of each tag, or nil once that has too many. rareCount counts them all.
+	rare      []map[string]bool
+	rareCount int
 	// newest has an entry for each key whose hash has none of the bits of skipped.
 	newest  []newestChange
 	byHash  map[uint64]int32
@@ -57,18 +65,31 @@ type newestChange struct {
 }
 
 // CountWritten totals the logical versions of some spans in (after, upTo] by tag. With setApart, it leaves out the keys to which a rewind
-// has given one, and returns those in order. ok is false if the index lacks some, or if too many would be set apart.
+// has given one. In a large range, it leaves out those of the tags that wrote few. It returns both kinds in order.
+// ok is false if the index lacks some, or if too many would be set apart.
 func (r *Reader) CountWritten(spans []*pb.Span, after, upTo int64, setApart bool) (tags []Written, apart [][]byte, ok bool, err error) {
 	if spans = keys.Clip(spans, r.view.Span); len(spans) == 0 || !r.view.indexed(after, upTo, false) {
 		return nil, nil, false, nil
 	}
-	n := &newestCount{spans: spans, after: after, upTo: upTo, apart: map[string]bool{}, byTag: map[string]int32{}, byHash: map[uint64]int32{}}
+	newCount := func(apart map[string]bool) *newestCount {
+		return &newestCount{spans: spans, after: after, upTo: upTo, apart: apart, byTag: map[string]int32{}, byHash: map[uint64]int32{}}
+	}
+	n := newCount(map[string]bool{})
 	if setApart && r.Rewound(after) {
 		if err := r.eachChunk(spans, after, upTo, n.findRewound); err != nil || len(n.apart) > mostApart {
 			return nil, nil, false, err
 		}
 	}
-	err = r.eachChunk(spans, after, upTo, n.take)
+	if err = r.eachChunk(spans, after, upTo, n.take); err == nil && n.skipped != 0 && n.rareCount > 0 {
+		for _, written := range n.rare {
+			maps.Copy(n.apart, written)
+		}
+		n = newCount(n.apart)
+		err = r.eachChunk(spans, after, upTo, n.take)
+	}
+	for i := range n.tags {
+		n.tags[i].Thinned = n.skipped != 0
+	}
 	for key := range n.apart {
 		apart = append(apart, []byte(key))
 	}
@@ -145,6 +166,7 @@ func (n *newestCount) tagOf(tag []byte) int32 {
 	if !known {
 		i = int32(len(n.tags))
 		n.byTag[string(tag)], n.tags, n.sampled = i, append(n.tags, Written{Tag: string(tag)}), append(n.sampled, 0)
+		n.rare = append(n.rare, map[string]bool{})
 	}
 	return i
 }
@@ -153,6 +175,7 @@ func (n *newestCount) add(key []byte, tag int32, versions uint64, first, last in
 	if len(n.apart) > 0 && n.apart[string(key)] {
 		return
 	}
+	n.noteRare(key, tag)
 	t, hash := &n.tags[tag], xxhash.Sum64(key)
 	if t.Versions, t.First, t.Last = t.Versions+versions, rows.Earlier(t.First, first), max(t.Last, last); hash&n.skipped != 0 {
 		return
@@ -172,6 +195,16 @@ func (n *newestCount) add(key []byte, tag int32, versions uint64, first, last in
 	}
 	if len(n.newest) > mostCounted {
 		n.thin()
+	}
+}
+
+func (n *newestCount) noteRare(key []byte, tag int32) {
+	switch written := n.rare[tag]; {
+	case written == nil || written[string(key)]:
+	case len(written) == rareKeys || n.rareCount == mostRare:
+		n.rare[tag], n.rareCount = nil, n.rareCount-len(written)
+	default:
+		written[string(key)], n.rareCount = true, n.rareCount+1
 	}
 }
 

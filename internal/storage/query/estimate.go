@@ -50,7 +50,7 @@ func (c *changes) estimate(after int64, rewind bool, judge func(c *mvcc.Cursor, 
 	sampled := c.tags
 	c.tags, c.last, c.result.Count = map[string]*pb.TagSummary{}, nil, 0
 	for _, t := range tags {
-		if t.Versions > 0 && (rewind || t.Keys > 0) {
+		if t.Versions > 0 && (rewind || t.Keys > 0 || t.Thinned) {
 			c.extrapolate(t, sampled[t.Tag], rewind)
 		}
 	}
@@ -67,7 +67,7 @@ func (c *changes) extrapolate(w mvcc.Written, sampled *pb.TagSummary, rewind boo
 		t.Discarded = w.Versions
 	}
 	if compared == 0 {
-		t.Changed, c.summary.Estimated = w.Keys, c.summary.Estimated || w.Keys > 0
+		t.Changed, c.summary.Estimated = w.Keys, c.summary.Estimated || w.Keys > 0 || w.Thinned
 		return
 	}
 	// Each kind gets its share of the keys, and what rounding leaves goes to the next.
