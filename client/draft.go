@@ -281,6 +281,15 @@ func (d *Draft) Rest(ctx context.Context, fix Rewind) (*Draft, error) {
 			left[position] = true
 		}
 	}
+	unlisted := int(fix.Fix.Account.Kept) - len(left)
+	for _, r := range fix.Fix.Account.Reasons {
+		if r.Reason == EarlierFix {
+			unlisted -= int(r.Count)
+		}
+	}
+	if unlisted > 0 {
+		return nil, errorf(ErrConflict, "fix %d left out %d of the draft's transactions that it cannot list, since their keys have been erased", fix.ID, unlisted)
+	}
 	d.mu.Lock()
 	functions := d.functions
 	d.mu.Unlock()

@@ -93,6 +93,7 @@ type FixAccount struct {
 	Transactions, Puts, Deletes, Adds uint64
 	// LaterWriters, in a preview, have put an additive amount since a chosen change to it. The fix takes it that each only
 	// added to what it read. If one set the amount outright, subtracting would be wrong, and no rule can tell.
+	// A record has only those that began after the snapshot, and does not count their writes. They refuse a saved preview.
 	LaterWriters []LaterWriter
 }
 
@@ -344,6 +345,11 @@ func (f Fixes) await(ctx context.Context, last Rewind, progress func(Rewind)) (R
 		return last, err
 	}
 	last.Warnings = f.warnOfLater(ctx, last.Fix.Plan)
+	if late := last.Fix.Account.LaterWriters; len(late) > 0 {
+		names := pb.FormatLaterWriters(each(late, func(w LaterWriter) *pb.LaterWriter { return &pb.LaterWriter{Tag: w.Tag, User: w.User} }))
+		last.Warnings = append(last.Warnings, Warning{LateWriters, "after the fix's snapshot, writes " + names +
+			" put the additive amounts: if they set an amount outright, the fix has subtracted too much, so undo it"})
+	}
 	return last, nil
 }
 

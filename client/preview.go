@@ -425,7 +425,11 @@ func (c planner) plannedPages(ctx context.Context, plan *pb.PreviewRewind, q que
 			yield(nil, errorf(ErrInvalid, "the limit is negative"))
 			return
 		}
-		for rest, left := keys.Clip(plan.Spans, &pb.Span{Start: q.start}), uint64(q.limit); len(rest) > 0; {
+		spans := plan.Spans
+		if plan.Fix.GetDraft() != nil { // a transaction that stays may write only keys that are left
+			spans = keys.Union(spans, plan.Leave)
+		}
+		for rest, left := keys.Clip(spans, &pb.Span{Start: q.start}), uint64(q.limit); len(rest) > 0; {
 			question := plan.CloneVT() // it has the spans, so the listing need only say where among them
 			question.Listing = &pb.PreviewRewind_Changes{Changes: &pb.Page{Spans: []*pb.Span{keys.Hull(rest)}, Limit: left, Query: q.kind.Query}}
 			result, err := c.askPreview(ctx, question)

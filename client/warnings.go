@@ -66,12 +66,14 @@ const (
 	ErasedKeys
 	// RaisesCounters is a restore that first raises some numbers, as Restoration.RaiseCounters lets it.
 	RaisesCounters
+	// LateWriters is a revert that has subtracted from amounts which a writer began to put after its snapshot. See FixAccount.LaterWriters.
+	LateWriters
 )
 
 func (k WarningKind) String() string {
 	return name(k, "discards_other_tags", "still_writing", "cuts_transactions",
 		"earlier_writes", "unmatched_spans", "brings_back", "doubtful_keys", "unmatched_names", "revives_old_keys", "earlier_unchecked",
-		"reaches_old_history", "late_matches", "unjudged_transactions", "other_cluster", "erased_keys", "raises_counters")
+		"reaches_old_history", "late_matches", "unjudged_transactions", "other_cluster", "erased_keys", "raises_counters", "late_writers")
 }
 
 // warn is told if the transactions of a rewind without a filter were too many to count.

@@ -41,11 +41,25 @@ func AddLaterWriter(list []*LaterWriter, w *LaterWriter) []*LaterWriter {
 		return cmp.Or(strings.Compare(a.Tag, b.Tag), strings.Compare(a.User, b.User))
 	})
 	if found {
-		list[i].Writes += w.Writes
+		list[i].Writes, list[i].First = list[i].Writes+w.Writes, min(list[i].First, w.First)
 		return list
 	}
 	list = slices.Insert(list, i, w.CloneVT())
 	return list[:min(len(list), maxLaterWriters)]
+}
+
+// FormatLaterWriters shows in a message whose writes some are.
+func FormatLaterWriters(writers []*LaterWriter) string {
+	phrases := make([]string, len(writers))
+	for i, w := range writers {
+		if phrases[i] = "tagged " + strconv.Quote(w.Tag); w.Tag == "" {
+			phrases[i] = "without a tag"
+		}
+		if w.User != "" {
+			phrases[i] += " by " + strconv.Quote(w.User)
+		}
+	}
+	return strings.Join(phrases, " or ")
 }
 
 // MostEarlier bounds KeyChange.earlier.

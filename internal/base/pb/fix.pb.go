@@ -662,8 +662,9 @@ type FixAccount struct {
 	Adds         uint64 `protobuf:"varint,7,opt,name=adds,proto3" json:"adds,omitempty"`
 	// The rows that match and already have the values to be set.
 	Unchanged uint64 `protobuf:"varint,8,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
-	// Only a preview has these: the first few conflicts in key order, and who has put the keys since a chosen change to an additive field.
-	Conflicts     []*FixConflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// Only a preview has the first few conflicts, in key order.
+	Conflicts []*FixConflict `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// Who has put the keys since a chosen change to an additive field. A record has only those who began after the snapshot, without their counts.
 	LaterWriters  []*LaterWriter `protobuf:"bytes,10,rep,name=later_writers,json=laterWriters,proto3" json:"later_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -822,10 +823,12 @@ func (x *ReasonCount) GetCount() uint64 {
 }
 
 type LaterWriter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           string                 `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	Writes        uint64                 `protobuf:"varint,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tag    string                 `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	User   string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Writes uint64                 `protobuf:"varint,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	// The timestamp of the earliest. A node of release 0.6.0 leaves it out.
+	First         int64 `protobuf:"varint,3000,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -877,6 +880,13 @@ func (x *LaterWriter) GetUser() string {
 func (x *LaterWriter) GetWrites() uint64 {
 	if x != nil {
 		return x.Writes
+	}
+	return 0
+}
+
+func (x *LaterWriter) GetFirst() int64 {
+	if x != nil {
+		return x.First
 	}
 	return 0
 }
@@ -1593,11 +1603,12 @@ const file_fix_proto_rawDesc = "" +
 	" \x03(\v2\x13.ebb.v1.LaterWriterR\flaterWriters\"N\n" +
 	"\vReasonCount\x12)\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x11.ebb.v1.FixReasonR\x06reason\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"K\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"b\n" +
 	"\vLaterWriter\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
-	"\x06writes\x18\x03 \x01(\x04R\x06writes\"\x8b\x03\n" +
+	"\x06writes\x18\x03 \x01(\x04R\x06writes\x12\x15\n" +
+	"\x05first\x18\xb8\x17 \x01(\x03R\x05first\"\x8b\x03\n" +
 	"\bFixQuery\x12\x1d\n" +
 	"\x03fix\x18\x01 \x01(\v2\v.ebb.v1.FixR\x03fix\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +

@@ -211,6 +211,8 @@ func (m *LaterWriter) decode(data []byte, borrow bool) error {
 			m.User = d.string()
 		case 3:
 			m.Writes = d.varint()
+		case 3000:
+			m.First = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -266,6 +266,7 @@ func (m *LaterWriter) CloneVT() *LaterWriter {
 	r.Tag = m.Tag
 	r.User = m.User
 	r.Writes = m.Writes
+	r.First = m.First
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1078,6 +1079,15 @@ func (m *LaterWriter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.First != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.First))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbb
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Writes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Writes))
@@ -2032,6 +2042,9 @@ func (m *LaterWriter) SizeVT() (n int) {
 	}
 	if m.Writes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Writes))
+	}
+	if m.First != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.First))
 	}
 	n += len(m.unknownFields)
 	return n

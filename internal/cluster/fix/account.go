@@ -65,8 +65,12 @@ func addAccount(sum, a *pb.FixAccount) {
 	for _, c := range a.Conflicts {
 		name(sum, c.Key, c)
 	}
-	for _, w := range a.LaterWriters {
-		sum.LaterWriters = pb.AddLaterWriter(sum.LaterWriters, w)
+	addLaterWriters(sum, a.LaterWriters)
+}
+
+func addLaterWriters(a *pb.FixAccount, writers []*pb.LaterWriter) {
+	for _, w := range writers {
+		a.LaterWriters = pb.AddLaterWriter(a.LaterWriters, w)
 	}
 }
 

@@ -75,10 +75,9 @@ func kindOf(exists bool) pb.Write_Kind {
 func (g *component) count(a *pb.FixAccount) {
 	countFixed(a, g.members.Len())
 	for _, k := range g.keys {
-		if countWrite(a, k.write().kind); k.put {
-			for _, w := range k.source.GetLaterWriters() {
-				a.LaterWriters = pb.AddLaterWriter(a.LaterWriters, w)
-			}
+		if countWrite(a, k.write().kind); k.source != nil {
+			addLaterWriters(a, k.source.LaterWriters)
+			k.source.LaterWriters = nil // other components may add to the key too
 		}
 	}
 }

@@ -170,6 +170,8 @@ func (l *ledger) classify(open []*pb.FixKey) (refresh []*pb.FixComponent) {
 		}
 		if isOpen[string(k.Key)] = true; !matters {
 			l.ignore(k.Key)
+		} else {
+			addLaterWriters(&l.counts, k.LaterWriters)
 		}
 	}
 	for _, ref := range touched {

@@ -22,6 +22,8 @@ type Staging struct {
 	// At is the timestamp that it is of. Watched has every key that it writes or depends on.
 	At      int64
 	Watched []*pb.Span
+	// Saved, if the caller sets it, says that the fix carries out a saved preview.
+	Saved bool
 
 	env   *Env
 	spec  Spec
@@ -49,8 +51,10 @@ type follower interface {
 }
 
 // IsVoid reports whether an error means that a plan must be dropped, and another begun.
-// That is so once it has lost a key to an erasure, or a range has refused one of its pieces.
-func IsVoid(err error) bool { return pb.Is(err, pb.Code_ERASED) || pb.Is(err, pb.Code_INVALID) }
+// That is so once it has lost a key to an erasure, or it or one of its pieces has been refused.
+func IsVoid(err error) bool {
+	return pb.Is(err, pb.Code_ERASED) || pb.Is(err, pb.Code_INVALID) || pb.Is(err, pb.Code_REFUSED)
+}
 
 // NewStaging returns one that has yet to begin. It must be closed.
 func (e *Env) NewStaging(s Spec, user string, expires int64, t *Tally, countRound func(context.Context) (uint64, error)) *Staging {
@@ -67,8 +71,24 @@ func (s *Staging) Close() { s.follower.close() }
 // Account counts what it would do.
 func (s *Staging) Account() *pb.FixAccount {
 	a := s.follower.account()
-	a.Conflicts, a.LaterWriters = nil, nil // so it names no key, and no erasure concerns it
+	a.Conflicts = nil // so it names no key, and no erasure concerns it
+	a.LaterWriters = slices.DeleteFunc(a.LaterWriters, func(w *pb.LaterWriter) bool { return w.First <= s.spec.Fix.At })
+	for _, w := range a.LaterWriters {
+		w.Writes = 0 // each round has counted them again
+	}
 	return a
+}
+
+// checkWriters refuses a saved preview once a writer that it did not name has put an additive amount. Only a person can tell
+// whether that writer set the amount outright.
+func (s *Staging) checkWriters() error {
+	if !s.Saved || len(s.spec.Fix.GetRevert().GetAdditive()) == 0 {
+		return nil
+	} else if unnamed := s.Account().LaterWriters; len(unnamed) > 0 {
+		return pb.Errorf(pb.Code_REFUSED, "since the preview, which did not name them, writes %s have put the additive amounts; "+
+			"if they set an amount outright, the fix would subtract too much: preview it again, and check them", pb.FormatLaterWriters(unnamed))
+	}
+	return nil
 }
 
 // nextRound lets the pass stage keys that it has staged already.
@@ -92,7 +112,10 @@ func (s *Staging) Begin(ctx context.Context, at int64) error {
 	}
 	watched, err := s.follower.begin(ctx, p)
 	s.At, s.Watched = at, keys.Common(keys.Normalize(watched), s.spec.named())
-	return err
+	if err != nil {
+		return err
+	}
+	return s.checkWriters()
 }
 
 // Advance brings the plan up to a timestamp, by which only some of the watched keys may have changed.
@@ -133,5 +156,8 @@ func (s *Staging) follow(ctx context.Context, since, at int64, spans []*pb.Span,
 		return errErased
 	}
 	slices.SortStableFunc(changes, func(a, b *pb.KeyChange) int { return bytes.Compare(a.Key, b.Key) })
-	return s.follower.follow(ctx, p, changes)
+	if err := s.follower.follow(ctx, p, changes); err != nil {
+		return err
+	}
+	return s.checkWriters()
 }

@@ -95,6 +95,7 @@ func (c *coordinator) beginStagingFix(ctx context.Context) error {
 		err := c.countRound(ctx)
 		return c.counted.rounds, err
 	})
+	f.staging.Saved = c.job.Audit.GetPreview() != ""
 	err := f.staging.Begin(ctx, at)
 	if err != nil {
 		c.dropStaging()

@@ -264,7 +264,7 @@ func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes boo
 	for i := range r.writes {
 		w, past := &r.writes[i], &r.past[r.origins[i]]
 		if w.Assumed {
-			k.LaterWriters = pb.AddLaterWriter(k.LaterWriters, &pb.LaterWriter{Tag: past.By.Tag, User: past.By.User, Writes: 1})
+			k.LaterWriters = pb.AddLaterWriter(k.LaterWriters, &pb.LaterWriter{Tag: past.By.Tag, User: past.By.User, Writes: 1, First: past.At})
 		}
 		if past.claim < 0 || w.Verdict == revert.Unconcerned {
 			continue
