@@ -43,7 +43,7 @@ func (gs *gateways) Send(address string, req *pb.Request, done func(*pb.Response
 func (gs *gateways) aim(address string, req *pb.Request, done func(*pb.Response)) (string, func(*pb.Response)) {
 	if req.Node == 0 { // it is for an endpoint
 		return address, func(resp *pb.Response) {
-			if resp.Gateway {
+			if limitVersion(resp); resp.Gateway {
 				gs.add(address)
 			}
 			done(resp)
@@ -61,7 +61,16 @@ func (gs *gateways) aim(address string, req *pb.Request, done func(*pb.Response)
 		if code := resp.Error.GetCode(); !resp.Gateway && (code == pb.Code_UNREACHABLE || code == pb.Code_WRONG_NODE) {
 			g.down.Store(true)
 		}
+		limitVersion(resp)
 		done(resp)
+	}
+}
+
+// limitVersion keeps the client from sending a gateway the fields of a later cluster version than it knows, which it would refuse.
+// A gateway does not hold the cluster's version back. One of release 0.6.0 does not give its own.
+func limitVersion(resp *pb.Response) {
+	if resp.Gateway {
+		resp.ClusterVersion = min(resp.ClusterVersion, max(resp.GatewayVersion, pb.Version6))
 	}
 }
 

@@ -2017,6 +2017,8 @@ type Response struct {
 	LeadsAnother bool `protobuf:"varint,1107,opt,name=leads_another,json=leadsAnother,proto3" json:"leads_another,omitempty"`
 	// A gateway has passed the request on, or tried to. So a failure is not that of the way to the gateway.
 	Gateway bool `protobuf:"varint,104,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// With gateway: the newest cluster version of its build.
+	GatewayVersion uint32 `protobuf:"varint,3901,opt,name=gateway_version,json=gatewayVersion,proto3" json:"gateway_version,omitempty"`
 	// The nodes that share a range with this one, and that it has not heard for as long as a lease lasts.
 	// If it hears none of them, it names only itself. This is only a hint.
 	Silent []uint32 `protobuf:"varint,105,rep,packed,name=silent,proto3" json:"silent,omitempty"`
@@ -2199,6 +2201,13 @@ func (x *Response) GetGateway() bool {
 		return x.Gateway
 	}
 	return false
+}
+
+func (x *Response) GetGatewayVersion() uint32 {
+	if x != nil {
+		return x.GatewayVersion
+	}
+	return 0
 }
 
 func (x *Response) GetSilent() []uint32 {
@@ -3524,7 +3533,7 @@ const file_service_proto_rawDesc = "" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xe4\x18\n" +
+	"\x02opJ\x04\b]\x10^\"\x8e\x19\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3537,7 +3546,8 @@ const file_service_proto_rawDesc = "" +
 	"\fsender_ahead\x18\t \x01(\bR\vsenderAhead\x12\x13\n" +
 	"\x04kept\x18\x83\x06 \x01(\bR\x04kept\x12$\n" +
 	"\rleads_another\x18\xd3\b \x01(\bR\fleadsAnother\x12\x18\n" +
-	"\agateway\x18h \x01(\bR\agateway\x12\x16\n" +
+	"\agateway\x18h \x01(\bR\agateway\x12(\n" +
+	"\x0fgateway_version\x18\xbd\x1e \x01(\rR\x0egatewayVersion\x12\x16\n" +
 	"\x06silent\x18i \x03(\rR\x06silent\x12%\n" +
 	"\x06erased\x18\x89\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12(\n" +
 	"\x0fhidden_erasures\x18\x82\x06 \x01(\rR\x0ehiddenErasures\x12\x17\n" +

@@ -840,6 +840,8 @@ func (m *Response) decode(data []byte, borrow bool) error {
 			m.LeadsAnother = d.varint() != 0
 		case 104:
 			m.Gateway = d.varint() != 0
+		case 3901:
+			m.GatewayVersion = uint32(d.varint())
 		case 105:
 			for end := unpack(&d, wireVarint, &m.Silent); d.before(end); {
 				m.Silent = append(m.Silent, uint32(d.varint()))

@@ -1042,6 +1042,7 @@ func (m *Response) CloneVT() *Response {
 	r.Kept = m.Kept
 	r.LeadsAnother = m.LeadsAnother
 	r.Gateway = m.Gateway
+	r.GatewayVersion = m.GatewayVersion
 	r.HiddenErasures = m.HiddenErasures
 	r.TookUs = m.TookUs
 	if rhs := m.Silent; rhs != nil {
@@ -4170,6 +4171,15 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.GatewayVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.LeadsAnother {
 		i--
 		if m.LeadsAnother {
@@ -7137,6 +7147,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.LeadsAnother {
 		n += 3
+	}
+	if m.GatewayVersion != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.GatewayVersion))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -119,7 +119,7 @@ func (g *Gateway) Handle(req *pb.Request, done func(*pb.Response)) {
 		if code := resp.Error.GetCode(); code == pb.Code_UNREACHABLE || code == pb.Code_WRONG_NODE {
 			g.moved.Store(true)
 		}
-		resp.Gateway = true
+		resp.Gateway, resp.GatewayVersion = true, uint32(pb.GateNewest)
 		answer(resp)
 	}
 	switch address := g.addressFor(req); {
