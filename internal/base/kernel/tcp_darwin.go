@@ -28,3 +28,10 @@ func Acknowledged(s Socket) (all bool) {
 
 // Progress counts the bytes that have left this machine, and those that the peer's has acknowledged. Only Linux gives both at once.
 func Progress(Socket) (left, acknowledged uint64) { return 0, 0 }
+
+// LimitSilence has the kernel end a connection whose peer has acknowledged none of the bytes sent to it for so long.
+func LimitSilence(s Socket, limit time.Duration) {
+	_ = s.Control(func(fd uintptr) { // it fails only once the connection has closed
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(limit.Seconds()))
+	})
+}

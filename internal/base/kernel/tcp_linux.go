@@ -59,3 +59,10 @@ func Progress(s Socket) (left, acknowledged uint64) {
 	}
 	return 0, 0
 }
+
+// LimitSilence has the kernel end a connection whose peer has taken none of the bytes that wait for it for so long.
+func LimitSilence(s Socket, limit time.Duration) {
+	_ = s.Control(func(fd uintptr) { // it fails only once the connection has closed
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	})
+}

@@ -31,8 +31,8 @@ func (c *call) erase(in *EraseRequest) (result.Erasure, error) {
 	return result.ErasureOf(e), err
 }
 
-// readsSpans reports whether an operation's answer may leave out erased keys. Only those that read pages have no timeout.
-func (op *operation) readsSpans() bool { return op.timeout == 0 && !op.lines }
+// readsSpans reports whether an operation's answer may leave out erased keys. Those that read pages have no timeout.
+func (op *operation) readsSpans() bool { return op.plans || op.timeout == 0 && !op.lines }
 
 // withErased runs such an operation, and adds the member "erased" to its answer if it has crossed any.
 func withErased[In, Out any](c *call, in *In, run func(*call, *In) (Out, error)) (any, error) {

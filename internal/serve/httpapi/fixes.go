@@ -12,7 +12,7 @@ import (
 // A fix's record is among the rewinds', so it is listed, awaited, cancelled and undone by their operations.
 
 func init() {
-	register(operation{pattern: "POST /v1/fix_previews", id: "previewFix", summary: "Work out what a fix would change", timeout: rewindTimeout}, (*call).previewFix)
+	register(operation{pattern: "POST /v1/fix_previews", id: "previewFix", summary: "Work out what a fix would change", plans: true, timeout: rewindTimeout}, (*call).previewFix)
 	register(operation{
 		pattern: "POST /v1/fixes", id: "fix", summary: "Revert or compute fields, or commit a draft, and wait until that has ended",
 		changes: true, keyed: true, timeout: rewindTimeout,

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"reflect"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -64,6 +65,8 @@ type operation struct {
 	pattern, id, summary string
 	// changes says that it may have an effect, and keyed that it heeds an Idempotency-Key.
 	changes, keyed bool
+	// plans says that it reads spans within one timeout, as a fix's preview does.
+	plans bool
 	// timeout is its default limit. Without one, it lasts for as long as its pages keep coming.
 	timeout time.Duration
 
@@ -117,11 +120,18 @@ func registerStream[In, Line any](op operation, run func(*call, *In, *stream) er
 // Handler returns the API. Its caller must first check the login, the host, [CheckOrigin] and [CheckCluster].
 func Handler(config *Config) http.Handler {
 	mux, feeds := http.NewServeMux(), new(atomic.Int64)
+	noSuchOperation := func(w http.ResponseWriter, r *http.Request) {
+		writeProblem(w, problemf(codeNoSuchOperation, "there is no operation %s %.100s; %sopenapi.json lists them", r.Method, r.URL.Path, Prefix))
+	}
 	for i := range operations {
 		op := &operations[i]
+		if path, isGet := strings.CutPrefix(op.pattern, "GET "); isGet && op.lines { // no write of its lines would ever fail, so it would never end
+			mux.HandleFunc("HEAD "+path, noSuchOperation)
+		}
 		mux.HandleFunc(op.pattern, func(w http.ResponseWriter, r *http.Request) {
-			c := &call{Config: config, DB: config.Connect(r), op: op, w: w, r: r, began: time.Now(), feeds: feeds}
-			c.ctx, c.loan.memory = route.WithPermits(r.Context(), &c.Permits), config.Bodies
+			c := &call{w: w, feeds: feeds}
+			c.begin(config, op, r)
+			c.ctx = route.WithPermits(c.ctx, &c.Permits)
 			defer c.release()
 			c.ctx = client.WithReason(c.ctx, r.Header.Get(reasonHeader))
 			err := c.limit()
@@ -135,9 +145,7 @@ func Handler(config *Config) http.Handler {
 		})
 	}
 	mux.Handle("GET "+Prefix+"openapi.json", describe(config.Version))
-	mux.HandleFunc(Prefix, func(w http.ResponseWriter, r *http.Request) {
-		writeProblem(w, problemf(codeNoSuchOperation, "there is no operation %s %.100s; %sopenapi.json lists them", r.Method, r.URL.Path, Prefix))
-	})
+	mux.HandleFunc(Prefix, noSuchOperation)
 	return mux
 }
 
@@ -171,6 +179,12 @@ type call struct {
 	cancel context.CancelFunc
 	grant  transport.Grant
 	loan   loan
+}
+
+// begin sets what every call has, whether the handler serves it or a shortcut.
+func (c *call) begin(config *Config, op *operation, r *http.Request) {
+	c.Config, c.DB, c.op, c.r, c.ctx, c.began = config, config.Connect(r), op, r, r.Context(), time.Now()
+	c.loan.memory = config.Bodies
 }
 
 func (c *call) release() {

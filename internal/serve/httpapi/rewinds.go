@@ -203,7 +203,7 @@ type getRewindParams struct {
 
 func (c *call) getRewind(in *getRewindParams) (*result.Rewind, error) {
 	job, err := c.DB.GetRewind(c.ctx, in.ID)
-	if err == nil && in.Wait && !job.Committed() {
+	if err == nil && in.Wait {
 		return c.await(job)
 	}
 	return new(result.RewindOf(job)), err

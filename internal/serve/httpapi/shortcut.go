@@ -167,8 +167,7 @@ func (s *Shortcut) Take(r *polledhttp.Request) (took bool) {
 	}
 	a.request.Method, a.request.URL = op.method, op.url
 	c := &shortCall{caller: s.caller, head: &a.head}
-	c.Config, c.DB, c.op, c.r, c.ctx = s.config, s.config.Connect(a.request), op.operation, a.request, a.request.Context()
-	c.loan.memory = c.Bodies
+	c.begin(s.config, op.operation, a.request)
 	c.Running.Add(1)
 	if took = op.take(c, r); took {
 		c.Taken.Add(1)

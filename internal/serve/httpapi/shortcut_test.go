@@ -103,6 +103,7 @@ func TestShortcutGivesTheHandlersBytes(t *testing.T) {
 			{1, 412, txn, `{"if":[{"absent":"text"}],"then":[{"delete":"k"}]}`, ""},
 			{1, 400, txn, `{"then":[{"add":"text","amount":"1"}]}`, ""},
 			{1, 200, "GET /v1/scan?prefix=te&prefix=bi", "", ""},
+			{1, 200, "GET /v1/scan?prefix=absent&as_of=-1ms", "", ""},
 			{1, 400, "GET /v1/scan?prefix=t&all=true", "", ""},
 			{0, 400, "GET /v1/scan?prefix=", "", ""},
 			{0, 200, get + "text&as_of=now", "", ""},

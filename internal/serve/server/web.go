@@ -93,6 +93,9 @@ func (f *front) logIn(route webRoute, w http.ResponseWriter, r *http.Request) (*
 		via = "http"
 	}
 	session = session.From(sourceOf(r.RemoteAddr, via))
+	if login == nil && route.audience != anyone && route.pattern != httpapi.Prefix {
+		_, login = session.Confirm() // a gateway answers these itself, so no node would check the token
+	}
 	err := route.audience.admit(session, login)
 	f.guard.NoteRefusal(session, route.pattern, err)
 	if err == nil && route.audience != anyone {

@@ -6,12 +6,17 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/serve/auth"
 	"github.com/ebbkv/ebb/internal/serve/httpapi"
 	"github.com/ebbkv/ebb/internal/serve/polledhttp"
 )
 
-const webIdleTimeout = 2 * time.Minute
+const (
+	webIdleTimeout = 2 * time.Minute
+	// webSilence ends the connection of a host that has died. A quiet stream would not fill its buffer for hours.
+	webSilence = 30 * time.Second
+)
 
 // pollWeb is port.poll.
 func (f *front) pollWeb(tcp *net.TCPConn, raw net.Conn, sorted *sortedConn) net.Conn {
@@ -27,6 +32,7 @@ func (f *front) pollWeb(tcp *net.TCPConn, raw net.Conn, sorted *sortedConn) net.
 		},
 	})
 	sorted.Conn, sorted.head, c.tcp = c.polled, nil, c.polled
+	kernel.LimitSilence(c.tcp, webSilence)
 	sorted.slot.handOver(c.polled)
 	c.polled.Start()
 	return c
