@@ -43,7 +43,7 @@ func TestLiveRestore(t *testing.T) {
 	s.run("ebb feed --all --from %s --until now --json | grep -c fix:1", before).prints("1\n")
 	s.run("ebb rewinds 1").says("restoring them as of")
 	s.run("%s --yes", restore).says("changes nothing")
-	s.run("%s --yes", done.suggested("ebb undo"))
+	s.run("ebb undo 2 --yes; %s --yes", done.suggested("ebb undo"))
 	s.run("ebb scan --all").prints(damaged)
 }
 

@@ -121,7 +121,8 @@ func (a repairCommands) approveFix(ctx context.Context, p *client.FixPreview, ye
 		out.printFixAdvice(ctx, p)
 	}
 	_ = out.stdout.Flush()
-	unjudged, idle := outcome.Count(client.NoResult, client.NotJSON), p.Account.Writes() == 0 && warningOf(p, client.RaisesCounters) == ""
+	// A restore is recorded even if the keys are right already, so that no undo of an earlier repair changes them.
+	unjudged, idle := outcome.Count(client.NoResult, client.NotJSON), p.Account.Writes() == 0 && p.Plan.Restore == nil && warningOf(p, client.RaisesCounters) == ""
 	switch {
 	case yes && unjudged > 0 && p.Plan.Set != nil && p.Plan.Preview == "" && !skipUnjudged:
 		return false, usagef("the expressions have no result for %s, so no fix was started; mend them, or add --skip-unjudged to fix the others", text.Count(unjudged, "row"))

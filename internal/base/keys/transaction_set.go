@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
@@ -76,12 +77,22 @@ func (s TransactionSet) Valid() bool {
 	return len(s)%TransactionBytes == 0
 }
 
-// TransactionListsOf returns the list that a page's filter names, and that of a previewed rewind's exceptions. Either may be nil.
-func TransactionListsOf(p *pb.Page) [2]*pb.TransactionList {
+// TransactionListsOf returns the lists that a page names: in its filter, as a previewed rewind's exceptions, and in its rulings.
+func TransactionListsOf(p *pb.Page) (lists []*pb.TransactionList) {
+	add := func(list *pb.TransactionList) {
+		if list != nil {
+			lists = append(lists, list)
+		}
+	}
 	after := AfterRewindOf(p)
 	filter := cmp.Or(after.GetRule().GetFilter(), p.GetChains().GetRule().GetFilter(), p.GetPlan().GetRule().GetFilter(), p.GetChosen().GetFilter(), p.GetWritesIn().GetFilter(),
 		p.GetFix().GetRule().GetFilter())
-	return [2]*pb.TransactionList{filter.GetList(), cmp.Or(after.GetExceptions(), p.GetFix().GetExceptions())}
+	add(filter.GetList())
+	add(cmp.Or(after.GetExceptions(), p.GetFix().GetExceptions()))
+	for _, r := range slices.Concat(p.GetChains().GetRulings(), p.GetPlan().GetRulings()) {
+		add(r.GetFilter().GetList())
+	}
+	return lists
 }
 
 func checkTransactionList(l *pb.TransactionList) error {

@@ -419,7 +419,7 @@ func (x ListedWrite_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListedWrite_Verdict.Descriptor instead.
 func (ListedWrite_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32, 0}
+	return file_data_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Span is the keys from start up to but excluding end. An empty end means "to the last key".
@@ -2430,7 +2430,9 @@ type PlanQuery struct {
 	// With times, it is one without a key for each of them at which a key was written. Since cluster version 6.
 	LoweredNumbers bool `protobuf:"varint,1200,opt,name=lowered_numbers,json=loweredNumbers,proto3" json:"lowered_numbers,omitempty"`
 	// The answer is instead one lowered number without a key, if the rule may take back a deletion that a key now ends in. Since cluster version 6.
-	Revival       bool `protobuf:"varint,1201,opt,name=revival,proto3" json:"revival,omitempty"`
+	Revival bool `protobuf:"varint,1201,opt,name=revival,proto3" json:"revival,omitempty"`
+	// With writes, as in ChainsQuery.
+	Rulings       []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2603,6 +2605,13 @@ func (x *PlanQuery) GetRevival() bool {
 		return x.Revival
 	}
 	return false
+}
+
+func (x *PlanQuery) GetRulings() []*Ruling {
+	if x != nil {
+		return x.Rulings
+	}
+	return nil
 }
 
 // WritesQuery names transactions that committed from first to last.
@@ -2951,7 +2960,9 @@ type ChainsQuery struct {
 	SpanDeletesBefore int64 `protobuf:"varint,732,opt,name=span_deletes_before,json=spanDeletesBefore,proto3" json:"span_deletes_before,omitempty"`
 	// One link of a chain may stand for many good writes: see mvcc.Need. Replicas abridge differently, so skip and the page's count
 	// are then the timestamp up to which the key has been sent. It needs cluster version 6.
-	Abridged      bool `protobuf:"varint,733,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	Abridged bool `protobuf:"varint,733,opt,name=abridged,proto3" json:"abridged,omitempty"`
+	// For an undo. It needs cluster version 7.
+	Rulings       []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3161,6 +3172,116 @@ func (x *ChainsQuery) GetAbridged() bool {
 	return false
 }
 
+func (x *ChainsQuery) GetRulings() []*Ruling {
+	if x != nil {
+		return x.Rulings
+	}
+	return nil
+}
+
+// Ruling is what a rewind or a restore has asked of some keys, since the job that an undo is about. The undo must not go against it.
+type Ruling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	At    int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	User  string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Spans []*Span                `protobuf:"bytes,4,rep,name=spans,proto3" json:"spans,omitempty"`
+	// A rewind's. With a filter it wants the chosen writes off, and without one it wants all as they were at to.
+	To     int64   `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
+	Filter *Filter `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
+	// A restore wants the keys as they are, but for any writes after until.
+	Restore       bool  `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
+	Until         int64 `protobuf:"varint,8,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ruling) Reset() {
+	*x = Ruling{}
+	mi := &file_data_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ruling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ruling) ProtoMessage() {}
+
+func (x *Ruling) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ruling.ProtoReflect.Descriptor instead.
+func (*Ruling) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Ruling) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Ruling) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Ruling) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Ruling) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *Ruling) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Ruling) GetFilter() *Filter {
+	if x != nil {
+		return x.Filter
+	}
+	return nil
+}
+
+func (x *Ruling) GetRestore() bool {
+	if x != nil {
+		return x.Restore
+	}
+	return false
+}
+
+func (x *Ruling) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Undated is a span delete that an undo sets out to switch, and that a later rewind may have overruled. The range cannot tell,
 // since it stored some switch without the time that its rewind went back to.
 type Undated struct {
@@ -3174,7 +3295,7 @@ type Undated struct {
 
 func (x *Undated) Reset() {
 	*x = Undated{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3307,7 @@ func (x *Undated) String() string {
 func (*Undated) ProtoMessage() {}
 
 func (x *Undated) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3320,7 @@ func (x *Undated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undated.ProtoReflect.Descriptor instead.
 func (*Undated) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Undated) GetSwitched() []int64 {
@@ -3246,7 +3367,7 @@ type Census struct {
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3379,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3392,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Census) GetWrites() []byte {
@@ -3382,7 +3503,7 @@ type ActivityQuery struct {
 
 func (x *ActivityQuery) Reset() {
 	*x = ActivityQuery{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3394,7 +3515,7 @@ func (x *ActivityQuery) String() string {
 func (*ActivityQuery) ProtoMessage() {}
 
 func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3407,7 +3528,7 @@ func (x *ActivityQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityQuery.ProtoReflect.Descriptor instead.
 func (*ActivityQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ActivityQuery) GetFrom() int64 {
@@ -3506,7 +3627,7 @@ type PageResult struct {
 
 func (x *PageResult) Reset() {
 	*x = PageResult{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3639,7 @@ func (x *PageResult) String() string {
 func (*PageResult) ProtoMessage() {}
 
 func (x *PageResult) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3652,7 @@ func (x *PageResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageResult.ProtoReflect.Descriptor instead.
 func (*PageResult) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PageResult) GetAt() int64 {
@@ -3807,7 +3928,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3819,7 +3940,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +3953,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Change) GetKey() []byte {
@@ -3942,7 +4063,7 @@ type ListedWrite struct {
 
 func (x *ListedWrite) Reset() {
 	*x = ListedWrite{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3954,7 +4075,7 @@ func (x *ListedWrite) String() string {
 func (*ListedWrite) ProtoMessage() {}
 
 func (x *ListedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3967,7 +4088,7 @@ func (x *ListedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListedWrite.ProtoReflect.Descriptor instead.
 func (*ListedWrite) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListedWrite) GetTransaction() uint64 {
@@ -4043,7 +4164,7 @@ type PrefixCount struct {
 
 func (x *PrefixCount) Reset() {
 	*x = PrefixCount{}
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4176,7 @@ func (x *PrefixCount) String() string {
 func (*PrefixCount) ProtoMessage() {}
 
 func (x *PrefixCount) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4189,7 @@ func (x *PrefixCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixCount.ProtoReflect.Descriptor instead.
 func (*PrefixCount) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{33}
+	return file_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PrefixCount) GetPrefix() []byte {
@@ -4096,7 +4217,7 @@ type Trend struct {
 
 func (x *Trend) Reset() {
 	*x = Trend{}
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4229,7 @@ func (x *Trend) String() string {
 func (*Trend) ProtoMessage() {}
 
 func (x *Trend) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4242,7 @@ func (x *Trend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trend.ProtoReflect.Descriptor instead.
 func (*Trend) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{34}
+	return file_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Trend) GetPrefix() []byte {
@@ -4155,7 +4276,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4167,7 +4288,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4180,7 +4301,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{35}
+	return file_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Summary) GetTags() []*TagSummary {
@@ -4238,7 +4359,7 @@ type TagSummary struct {
 
 func (x *TagSummary) Reset() {
 	*x = TagSummary{}
-	mi := &file_data_proto_msgTypes[36]
+	mi := &file_data_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4371,7 @@ func (x *TagSummary) String() string {
 func (*TagSummary) ProtoMessage() {}
 
 func (x *TagSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[36]
+	mi := &file_data_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4384,7 @@ func (x *TagSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagSummary.ProtoReflect.Descriptor instead.
 func (*TagSummary) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{36}
+	return file_data_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TagSummary) GetTag() string {
@@ -4344,7 +4465,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_data_proto_msgTypes[37]
+	mi := &file_data_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4356,7 +4477,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[37]
+	mi := &file_data_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4369,7 +4490,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{37}
+	return file_data_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Bucket) GetIndex() uint32 {
@@ -4434,7 +4555,7 @@ type AfterRewind struct {
 
 func (x *AfterRewind) Reset() {
 	*x = AfterRewind{}
-	mi := &file_data_proto_msgTypes[38]
+	mi := &file_data_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4567,7 @@ func (x *AfterRewind) String() string {
 func (*AfterRewind) ProtoMessage() {}
 
 func (x *AfterRewind) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[38]
+	mi := &file_data_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +4580,7 @@ func (x *AfterRewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AfterRewind.ProtoReflect.Descriptor instead.
 func (*AfterRewind) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{38}
+	return file_data_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AfterRewind) GetSpans() []*Span {
@@ -4518,7 +4639,7 @@ type Premises struct {
 
 func (x *Premises) Reset() {
 	*x = Premises{}
-	mi := &file_data_proto_msgTypes[39]
+	mi := &file_data_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4530,7 +4651,7 @@ func (x *Premises) String() string {
 func (*Premises) ProtoMessage() {}
 
 func (x *Premises) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[39]
+	mi := &file_data_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4543,7 +4664,7 @@ func (x *Premises) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Premises.ProtoReflect.Descriptor instead.
 func (*Premises) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{39}
+	return file_data_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Premises) GetConditions() []*Condition {
@@ -4577,7 +4698,7 @@ type PremisesQuery struct {
 
 func (x *PremisesQuery) Reset() {
 	*x = PremisesQuery{}
-	mi := &file_data_proto_msgTypes[40]
+	mi := &file_data_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4589,7 +4710,7 @@ func (x *PremisesQuery) String() string {
 func (*PremisesQuery) ProtoMessage() {}
 
 func (x *PremisesQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[40]
+	mi := &file_data_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4602,7 +4723,7 @@ func (x *PremisesQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PremisesQuery.ProtoReflect.Descriptor instead.
 func (*PremisesQuery) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{40}
+	return file_data_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PremisesQuery) GetCheck() []*Premise {
@@ -4644,7 +4765,7 @@ type Premise struct {
 
 func (x *Premise) Reset() {
 	*x = Premise{}
-	mi := &file_data_proto_msgTypes[41]
+	mi := &file_data_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4656,7 +4777,7 @@ func (x *Premise) String() string {
 func (*Premise) ProtoMessage() {}
 
 func (x *Premise) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[41]
+	mi := &file_data_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4669,7 +4790,7 @@ func (x *Premise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Premise.ProtoReflect.Descriptor instead.
 func (*Premise) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{41}
+	return file_data_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Premise) GetAt() int64 {
@@ -4909,7 +5030,7 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\bR\bestimate\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xa7\x06\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xd2\x06\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -4936,7 +5057,8 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\bR\bestimate\x12\x1b\n" +
 	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\x12(\n" +
 	"\x0flowered_numbers\x18\xb0\t \x01(\bR\x0eloweredNumbers\x12\x19\n" +
-	"\arevival\x18\xb1\t \x01(\bR\arevival\"K\n" +
+	"\arevival\x18\xb1\t \x01(\bR\arevival\x12)\n" +
+	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulings\"K\n" +
 	"\aFormat1\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bREVIVALS\x10\x01\x12\x13\n" +
@@ -4963,7 +5085,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xad\x06\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xd8\x06\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -4992,7 +5114,17 @@ const file_data_proto_rawDesc = "" +
 	"\x12pages_span_deletes\x18\xda\x05 \x01(\bR\x10pagesSpanDeletes\x12+\n" +
 	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12/\n" +
 	"\x13span_deletes_before\x18\xdc\x05 \x01(\x03R\x11spanDeletesBefore\x12\x1b\n" +
-	"\babridged\x18\xdd\x05 \x01(\bR\babridgedJ\x06\b\xc5\x02\x10\xc6\x02\";\n" +
+	"\babridged\x18\xdd\x05 \x01(\bR\babridged\x12)\n" +
+	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulingsJ\x06\b\xc5\x02\x10\xc6\x02\"\xca\x01\n" +
+	"\x06Ruling\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\"\n" +
+	"\x05spans\x18\x04 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x0e\n" +
+	"\x02to\x18\x05 \x01(\x03R\x02to\x12&\n" +
+	"\x06filter\x18\x06 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x18\n" +
+	"\arestore\x18\a \x01(\bR\arestore\x12\x14\n" +
+	"\x05until\x18\b \x01(\x03R\x05until\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x85\x03\n" +
@@ -5197,7 +5329,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_data_proto_goTypes = []any{
 	(Code)(0),                 // 0: ebb.v1.Code
 	(Condition_Target)(0),     // 1: ebb.v1.Condition.Target
@@ -5232,42 +5364,43 @@ var file_data_proto_goTypes = []any{
 	(*ChosenQuery)(nil),       // 30: ebb.v1.ChosenQuery
 	(*VacantQuery)(nil),       // 31: ebb.v1.VacantQuery
 	(*ChainsQuery)(nil),       // 32: ebb.v1.ChainsQuery
-	(*Undated)(nil),           // 33: ebb.v1.Undated
-	(*Census)(nil),            // 34: ebb.v1.Census
-	(*ActivityQuery)(nil),     // 35: ebb.v1.ActivityQuery
-	(*PageResult)(nil),        // 36: ebb.v1.PageResult
-	(*Change)(nil),            // 37: ebb.v1.Change
-	(*ListedWrite)(nil),       // 38: ebb.v1.ListedWrite
-	(*PrefixCount)(nil),       // 39: ebb.v1.PrefixCount
-	(*Trend)(nil),             // 40: ebb.v1.Trend
-	(*Summary)(nil),           // 41: ebb.v1.Summary
-	(*TagSummary)(nil),        // 42: ebb.v1.TagSummary
-	(*Bucket)(nil),            // 43: ebb.v1.Bucket
-	(*AfterRewind)(nil),       // 44: ebb.v1.AfterRewind
-	(*Premises)(nil),          // 45: ebb.v1.Premises
-	(*PremisesQuery)(nil),     // 46: ebb.v1.PremisesQuery
-	(*Premise)(nil),           // 47: ebb.v1.Premise
-	(*FirstUse)(nil),          // 48: ebb.v1.FirstUse
-	(*Idempotency)(nil),       // 49: ebb.v1.Idempotency
-	(*VersionsQuery)(nil),     // 50: ebb.v1.VersionsQuery
-	(*FixQuery)(nil),          // 51: ebb.v1.FixQuery
-	(*Aggregate)(nil),         // 52: ebb.v1.Aggregate
-	(*CheckQuery)(nil),        // 53: ebb.v1.CheckQuery
-	(*IndexLookup)(nil),       // 54: ebb.v1.IndexLookup
-	(*Rule)(nil),              // 55: ebb.v1.Rule
-	(*Exceptions)(nil),        // 56: ebb.v1.Exceptions
-	(*Filter)(nil),            // 57: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 58: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 59: ebb.v1.Unjudged
-	(*LoweredNumber)(nil),     // 60: ebb.v1.LoweredNumber
-	(*VersionsResult)(nil),    // 61: ebb.v1.VersionsResult
-	(*FixKey)(nil),            // 62: ebb.v1.FixKey
-	(*CheckFindings)(nil),     // 63: ebb.v1.CheckFindings
-	(*LookupPage)(nil),        // 64: ebb.v1.LookupPage
-	(*KeyChange)(nil),         // 65: ebb.v1.KeyChange
-	(*FixConflict)(nil),       // 66: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 67: ebb.v1.TransactionList
-	(*Fix)(nil),               // 68: ebb.v1.Fix
+	(*Ruling)(nil),            // 33: ebb.v1.Ruling
+	(*Undated)(nil),           // 34: ebb.v1.Undated
+	(*Census)(nil),            // 35: ebb.v1.Census
+	(*ActivityQuery)(nil),     // 36: ebb.v1.ActivityQuery
+	(*PageResult)(nil),        // 37: ebb.v1.PageResult
+	(*Change)(nil),            // 38: ebb.v1.Change
+	(*ListedWrite)(nil),       // 39: ebb.v1.ListedWrite
+	(*PrefixCount)(nil),       // 40: ebb.v1.PrefixCount
+	(*Trend)(nil),             // 41: ebb.v1.Trend
+	(*Summary)(nil),           // 42: ebb.v1.Summary
+	(*TagSummary)(nil),        // 43: ebb.v1.TagSummary
+	(*Bucket)(nil),            // 44: ebb.v1.Bucket
+	(*AfterRewind)(nil),       // 45: ebb.v1.AfterRewind
+	(*Premises)(nil),          // 46: ebb.v1.Premises
+	(*PremisesQuery)(nil),     // 47: ebb.v1.PremisesQuery
+	(*Premise)(nil),           // 48: ebb.v1.Premise
+	(*FirstUse)(nil),          // 49: ebb.v1.FirstUse
+	(*Idempotency)(nil),       // 50: ebb.v1.Idempotency
+	(*VersionsQuery)(nil),     // 51: ebb.v1.VersionsQuery
+	(*FixQuery)(nil),          // 52: ebb.v1.FixQuery
+	(*Aggregate)(nil),         // 53: ebb.v1.Aggregate
+	(*CheckQuery)(nil),        // 54: ebb.v1.CheckQuery
+	(*IndexLookup)(nil),       // 55: ebb.v1.IndexLookup
+	(*Rule)(nil),              // 56: ebb.v1.Rule
+	(*Exceptions)(nil),        // 57: ebb.v1.Exceptions
+	(*Filter)(nil),            // 58: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 59: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 60: ebb.v1.Unjudged
+	(*LoweredNumber)(nil),     // 61: ebb.v1.LoweredNumber
+	(*VersionsResult)(nil),    // 62: ebb.v1.VersionsResult
+	(*FixKey)(nil),            // 63: ebb.v1.FixKey
+	(*CheckFindings)(nil),     // 64: ebb.v1.CheckFindings
+	(*LookupPage)(nil),        // 65: ebb.v1.LookupPage
+	(*KeyChange)(nil),         // 66: ebb.v1.KeyChange
+	(*FixConflict)(nil),       // 67: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 68: ebb.v1.TransactionList
+	(*Fix)(nil),               // 69: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5276,7 +5409,7 @@ var file_data_proto_depIdxs = []int32{
 	8,  // 3: ebb.v1.Route.range:type_name -> ebb.v1.Range
 	0,  // 4: ebb.v1.Error.code:type_name -> ebb.v1.Code
 	10, // 5: ebb.v1.Error.routes:type_name -> ebb.v1.Route
-	48, // 6: ebb.v1.Error.first_use:type_name -> ebb.v1.FirstUse
+	49, // 6: ebb.v1.Error.first_use:type_name -> ebb.v1.FirstUse
 	14, // 7: ebb.v1.Get.claim:type_name -> ebb.v1.Claim
 	12, // 8: ebb.v1.GetResult.versions:type_name -> ebb.v1.Version
 	1,  // 9: ebb.v1.Condition.target:type_name -> ebb.v1.Condition.Target
@@ -5286,7 +5419,7 @@ var file_data_proto_depIdxs = []int32{
 	17, // 13: ebb.v1.Txn.then:type_name -> ebb.v1.Write
 	17, // 14: ebb.v1.Txn.otherwise:type_name -> ebb.v1.Write
 	6,  // 15: ebb.v1.Txn.reads:type_name -> ebb.v1.Span
-	49, // 16: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
+	50, // 16: ebb.v1.Txn.idempotency:type_name -> ebb.v1.Idempotency
 	6,  // 17: ebb.v1.TakenBack.spans:type_name -> ebb.v1.Span
 	6,  // 18: ebb.v1.Instant.spans:type_name -> ebb.v1.Span
 	6,  // 19: ebb.v1.Page.spans:type_name -> ebb.v1.Span
@@ -5294,73 +5427,77 @@ var file_data_proto_depIdxs = []int32{
 	25, // 21: ebb.v1.Page.history:type_name -> ebb.v1.HistoryQuery
 	26, // 22: ebb.v1.Page.diff:type_name -> ebb.v1.DiffQuery
 	27, // 23: ebb.v1.Page.plan:type_name -> ebb.v1.PlanQuery
-	35, // 24: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
+	36, // 24: ebb.v1.Page.activity:type_name -> ebb.v1.ActivityQuery
 	30, // 25: ebb.v1.Page.chosen:type_name -> ebb.v1.ChosenQuery
 	31, // 26: ebb.v1.Page.vacant:type_name -> ebb.v1.VacantQuery
 	32, // 27: ebb.v1.Page.chains:type_name -> ebb.v1.ChainsQuery
 	29, // 28: ebb.v1.Page.writes_in:type_name -> ebb.v1.WritesInQuery
-	50, // 29: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
-	51, // 30: ebb.v1.Page.fix:type_name -> ebb.v1.FixQuery
-	52, // 31: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 32: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	53, // 33: ebb.v1.RowsQuery.check:type_name -> ebb.v1.CheckQuery
-	54, // 34: ebb.v1.RowsQuery.lookup:type_name -> ebb.v1.IndexLookup
-	52, // 35: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
-	44, // 36: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	55, // 37: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
-	56, // 38: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
+	51, // 29: ebb.v1.Page.versions:type_name -> ebb.v1.VersionsQuery
+	52, // 30: ebb.v1.Page.fix:type_name -> ebb.v1.FixQuery
+	53, // 31: ebb.v1.RowsQuery.aggregate:type_name -> ebb.v1.Aggregate
+	45, // 32: ebb.v1.RowsQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	54, // 33: ebb.v1.RowsQuery.check:type_name -> ebb.v1.CheckQuery
+	55, // 34: ebb.v1.RowsQuery.lookup:type_name -> ebb.v1.IndexLookup
+	53, // 35: ebb.v1.DiffQuery.aggregate:type_name -> ebb.v1.Aggregate
+	45, // 36: ebb.v1.DiffQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	56, // 37: ebb.v1.PlanQuery.rule:type_name -> ebb.v1.Rule
+	57, // 38: ebb.v1.PlanQuery.exceptions:type_name -> ebb.v1.Exceptions
 	28, // 39: ebb.v1.PlanQuery.writes:type_name -> ebb.v1.WritesQuery
 	4,  // 40: ebb.v1.PlanQuery.format1:type_name -> ebb.v1.PlanQuery.Format1
-	46, // 41: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
-	44, // 42: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
-	57, // 43: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	57, // 44: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	55, // 45: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	12, // 46: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	37, // 47: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	41, // 48: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	43, // 49: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	38, // 50: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	34, // 51: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	33, // 52: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	58, // 53: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	59, // 54: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	40, // 55: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	60, // 56: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
-	61, // 57: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	47, // 58: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	6,  // 59: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	6,  // 60: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
-	62, // 61: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
-	63, // 62: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
-	64, // 63: ebb.v1.PageResult.lookup:type_name -> ebb.v1.LookupPage
-	65, // 64: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
-	12, // 65: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 66: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 67: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 68: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	66, // 69: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 70: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 71: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 72: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	42, // 73: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	37, // 74: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	39, // 75: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 76: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	55, // 77: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	67, // 78: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	68, // 79: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	17, // 80: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
-	16, // 81: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	47, // 82: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 83: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 84: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 85: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	86, // [86:86] is the sub-list for method output_type
-	86, // [86:86] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	47, // 41: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
+	45, // 42: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
+	33, // 43: ebb.v1.PlanQuery.rulings:type_name -> ebb.v1.Ruling
+	58, // 44: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	58, // 45: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	56, // 46: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	33, // 47: ebb.v1.ChainsQuery.rulings:type_name -> ebb.v1.Ruling
+	6,  // 48: ebb.v1.Ruling.spans:type_name -> ebb.v1.Span
+	58, // 49: ebb.v1.Ruling.filter:type_name -> ebb.v1.Filter
+	12, // 50: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	38, // 51: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	42, // 52: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	44, // 53: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	39, // 54: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	35, // 55: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	34, // 56: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	59, // 57: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	60, // 58: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	41, // 59: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	61, // 60: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	62, // 61: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	48, // 62: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	6,  // 63: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	6,  // 64: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	63, // 65: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
+	64, // 66: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
+	65, // 67: ebb.v1.PageResult.lookup:type_name -> ebb.v1.LookupPage
+	66, // 68: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
+	12, // 69: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 70: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 71: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 72: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	67, // 73: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 74: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 75: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 76: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	43, // 77: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	38, // 78: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	40, // 79: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 80: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	56, // 81: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	68, // 82: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	69, // 83: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	17, // 84: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
+	16, // 85: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	48, // 86: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 87: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 88: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 89: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -5396,7 +5533,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -637,6 +637,8 @@ func (m *PlanQuery) decode(data []byte, borrow bool) error {
 			m.LoweredNumbers = d.varint() != 0
 		case 1201:
 			m.Revival = d.varint() != 0
+		case 3200:
+			d.check(appendNew(&m.Rulings).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -786,6 +788,37 @@ func (m *ChainsQuery) decode(data []byte, borrow bool) error {
 			m.SpanDeletesBefore = int64(d.varint())
 		case 733:
 			m.Abridged = d.varint() != 0
+		case 3200:
+			d.check(appendNew(&m.Rulings).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *Ruling) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *Ruling) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *Ruling) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Job = d.varint()
+		case 2:
+			m.At = int64(d.varint())
+		case 3:
+			m.User = d.string()
+		case 4:
+			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
+		case 5:
+			m.To = int64(d.varint())
+		case 6:
+			d.check(orNew(&m.Filter).decode(d.delimited(), borrow))
+		case 7:
+			m.Restore = d.varint() != 0
+		case 8:
+			m.Until = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

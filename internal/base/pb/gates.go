@@ -57,6 +57,8 @@ const (
 	GateCheckFreezes Gate = Version7
 	// GateClearSeen is for ClearCheck.until. It would refuse it.
 	GateClearSeen Gate = Version7
+	// GateRulings is for ChainsQuery.rulings and Account.ruled. It would let an undo reverse a later rewind.
+	GateRulings Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

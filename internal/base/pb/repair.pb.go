@@ -167,7 +167,9 @@ type Account struct {
 	LastChosen int64 `protobuf:"varint,12,opt,name=last_chosen,json=lastChosen,proto3" json:"last_chosen,omitempty"`
 	// Those of outside, or for an undo of cut, that may be whole after all: the history that would show it is gone.
 	// It is 0 below cluster version 3.
-	Unchecked     uint64 `protobuf:"varint,13,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	Unchecked uint64 `protobuf:"varint,13,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
+	// The undo heeded some rulings, and so must a listing of it. One that was made below cluster version 7 did not.
+	Ruled         bool `protobuf:"varint,3200,opt,name=ruled,proto3" json:"ruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *Account) GetUnchecked() uint64 {
 		return x.Unchecked
 	}
 	return 0
+}
+
+func (x *Account) GetRuled() bool {
+	if x != nil {
+		return x.Ruled
+	}
+	return false
 }
 
 // PreviewRewind asks about a rewind that would commit just after at. Any node serves it, and keeps
@@ -1845,7 +1854,7 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\x0ecounters.proto\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\vquery.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\xe5\x03\n" +
+	"rule.proto\x1a\x12transactions.proto\"\xfc\x03\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x10\n" +
@@ -1862,7 +1871,8 @@ const file_repair_proto_rawDesc = "" +
 	"\x0eadds_only_keys\x18\v \x03(\fR\faddsOnlyKeys\x12\x1f\n" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
-	"\tunchecked\x18\r \x01(\x04R\tunchecked\"\xe5\x05\n" +
+	"\tunchecked\x18\r \x01(\x04R\tunchecked\x12\x15\n" +
+	"\x05ruled\x18\x80\x19 \x01(\bR\x05ruled\"\xe5\x05\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +

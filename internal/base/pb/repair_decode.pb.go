@@ -37,6 +37,8 @@ func (m *Account) decode(data []byte, borrow bool) error {
 			m.LastChosen = int64(d.varint())
 		case 13:
 			m.Unchecked = d.varint()
+		case 3200:
+			m.Ruled = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -32,6 +32,7 @@ func (m *Account) CloneVT() *Account {
 	r.AddsOnly = m.AddsOnly
 	r.LastChosen = m.LastChosen
 	r.Unchecked = m.Unchecked
+	r.Ruled = m.Ruled
 	if rhs := m.OutsidePrefixes; rhs != nil {
 		tmpContainer := make([]*PrefixCount, len(rhs))
 		for k, v := range rhs {
@@ -670,6 +671,20 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ruled {
+		i--
+		if m.Ruled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.OutsideSpans) > 0 {
 		for iNdEx := len(m.OutsideSpans) - 1; iNdEx >= 0; iNdEx-- {
@@ -2336,6 +2351,9 @@ func (m *Account) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Ruled {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n

@@ -22,7 +22,7 @@ func (m *member) servePage(req *pb.Request, reply func(*pb.Response)) {
 		reply(pb.Failure(err))
 		return
 	}
-	if keys.TransactionListsOf(req.GetPage()) == [2]*pb.TransactionList{} && keys.AfterRewindOf(req.GetPage()).GetFix().GetDraft() == nil {
+	if len(keys.TransactionListsOf(req.GetPage())) == 0 && keys.AfterRewindOf(req.GetPage()).GetFix().GetDraft() == nil {
 		m.store.Submit(req, reply)
 		return
 	}
@@ -36,9 +36,6 @@ func (m *member) servePage(req *pb.Request, reply func(*pb.Response)) {
 	}
 	m.node.serve(m.ctx, loaded, submit, func(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 		for _, list := range keys.TransactionListsOf(req.GetPage()) {
-			if list == nil {
-				continue
-			}
 			ids, err := m.jobs.LoadList(ctx, list)
 			if err != nil {
 				return nil, err

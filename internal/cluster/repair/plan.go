@@ -62,6 +62,8 @@ type Env struct {
 	HasSplit func(context.Context) (bool, error)
 	// Missed, if set, returns the rewinds that recovered ranges may lack, and whose work the one that committed at a timestamp may have finished.
 	Missed func(ctx context.Context, at int64) ([]*pb.Job, error)
+	// Records, if set, has those of the rewinds and fixes.
+	Records Records
 	// LoadList returns the ids of a list that a filter names.
 	LoadList func(context.Context, *pb.TransactionList) (keys.TransactionSet, error)
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
@@ -173,6 +175,7 @@ type Plan struct {
 	read       []Reading
 	unfinished Reading
 	later
+	rulings rulings
 	left
 	// unchecked is as in the account, whatever the cluster's version.
 	unchecked uint64
@@ -254,6 +257,9 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 			return growOutward(ctx, p, at)
 		}
 	}
+	if err := p.rulings.advance(ctx, p, at); err != nil {
+		return err
+	}
 	meterOf(ctx).begin(pb.Progress_READING, 0)
 	old, round := p.read, p.beginRound(at)
 	p.read, p.round, p.firstRead = []Reading{{p.Spans, at}}, round, cmp.Or(p.firstRead, at)
@@ -317,9 +323,17 @@ func Unfinished(p *Plan, fenced []Reading) (rest []Reading) {
 }
 
 // Confirm is for inside the fence too. It fails with ErrStale if a rewind that commits at a timestamp would tear apart
-// what another has switched since the last Advance, perhaps in keys that are not fenced.
+// what another has switched since the last Advance, perhaps in keys that are not fenced, or would go against a new ruling.
 func (p *Plan) Confirm(ctx context.Context, fenced []Reading, commit int64) error {
-	return p.readSwitched(patient(ctx, p), fenced, commit-1, true)
+	if !p.rulings.apply(p) {
+		return p.readSwitched(patient(ctx, p), fenced, commit-1, true)
+	}
+	return p.parallel(patient(ctx, p), 2, 2, func(ctx context.Context, i int) error {
+		if i == 0 {
+			return p.readSwitched(ctx, fenced, commit-1, true)
+		}
+		return p.rulings.confirm(ctx, p, commit-1)
+	})
 }
 
 func (p *Plan) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {

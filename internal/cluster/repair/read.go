@@ -76,6 +76,9 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 			query.FirstSpanDelete, query.LastSpanDelete = q.FirstSpanDelete, q.LastSpanDelete
 			query.SpanDeleteSieve, query.CensusLimit = q.SpanDeleteSieve, q.CensusLimit
 			query.FoldAdds, query.MayCut = q.Since == 0 && !q.Tally, q.Since == 0 && !q.Tally && last == nil
+			if !q.Tally {
+				query.Rulings = p.rulings.within(keys.Hull(rest))
+			}
 			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil
 			if query.PagesSpanDeletes, query.SpanDeletesFrom = true, q.SpanDeletesFrom; query.Skip > 0 {
 				query.SpanDeletesBefore = last.FirstWrite

@@ -108,7 +108,7 @@ func New(cfg Config) *Jobs {
 	spawn := func(task func(context.Context)) { j.runner.Spawn(func() { task(j.ctx) }) }
 	j.plans = &repair.Env{
 		Runtime: j.rt, Router: cfg.Router, Node: cfg.Node, Nodes: cfg.Nodes, Policy: cfg.Policy, Erasures: cfg.Erasures, HasSplit: cfg.Meta.HasSplit, LoadList: j.LoadList,
-		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Spawn: spawn, Limits: repair.NodeLimits,
+		Memory: max(cfg.Memory, leastMemory), Reclaim: j.previews.reclaim, Missed: j.missed, Records: jobRecords{j}, Spawn: spawn, Limits: repair.NodeLimits,
 	}
 	j.fixes = &fix.Env{
 		Runtime: j.rt, Router: cfg.FixRouter, Meta: cfg.Meta, Backups: cfg.Backups, Erased: j.plans.Erased, Policy: cfg.Policy, Memory: j.plans.Memory, Charge: j.plans.Charge, Limits: fix.NodeLimits,

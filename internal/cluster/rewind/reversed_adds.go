@@ -15,9 +15,6 @@ import (
 // But a rewind lists the jobs in each round, and its plan does not survive a switch of what it has read; and a fix leaves each
 // key in which another fix has been switched since its snapshot. That leaves nothing to check inside the fence.
 
-// recordingSkew bounds how much earlier a job was requested than one with a lower id.
-const recordingSkew = time.Minute
-
 // pending returns a job that has yet to commit, for the rule to judge. id is 0 for a preview.
 func pending(id uint64, s repair.Spec) *pb.Job {
 	return &pb.Job{Id: id, Spans: s.Spans, Leave: s.Leave, To: s.To, Rule: s.Rule, Fix: s.Fix}

@@ -105,6 +105,8 @@ type Job struct {
 	floor int64
 	// off and on are the writes that it switches.
 	off, on set
+	// rivals are the rewinds that an undo must not reverse.
+	rivals []*Job
 }
 
 // Preview works out a rewind that would commit next, and changes nothing. Beside a refusal it
@@ -133,7 +135,7 @@ func (s *Store) Preview(p Plan) (*Job, error) {
 
 // Apply commits a job that has just been previewed. Its versions get a tag and a user of their own.
 func (s *Store) Apply(j *Job, at int64, tag, user string) {
-	j.At, s.rewinds = at, append(s.rewinds, at)
+	j.At, s.rewinds, s.jobs = at, append(s.rewinds, at), append(s.jobs, j)
 	for _, writes := range []set{j.off, j.on} {
 		for w := range writes {
 			w.flip(at, j.goesBackTo())

@@ -128,6 +128,23 @@ func (h *history) checkUndo(j *Job) error {
 			}
 		}
 	}
+	// It changes no key that a later rewind took to before its victim, if nobody has undone that. Nor does it bring back what one chose.
+	for _, later := range h.jobs {
+		if later.At <= victim.At || later.Undoes != nil || slices.ContainsFunc(h.jobs, func(u *Job) bool { return u.Undoes == later }) {
+			continue
+		}
+		for _, c := range j.Changes {
+			untouched := c.Before.At == later.At
+			if !later.Given() && later.To < victim.At && later.reaches(c.Key) && untouched {
+				return fmt.Errorf("%s has changed from what the rewind at %d left", c.Key, later.At)
+			}
+		}
+		for w := range j.on {
+			if later.Given() && !w.passes() && later.reaches(w.Key) && w.at() > later.To && later.Chooses(w.unit.Txn) {
+				return fmt.Errorf("%+v at %d is back, though the rewind at %d chose it", w.Write, w.at(), later.At)
+			}
+		}
+	}
 	// It leaves whole what it finds whole, unless it says so, or puts back just what its victim found.
 	for _, u := range h.units {
 		was, is, restored := map[bool]bool{}, map[bool]bool{}, true

@@ -133,7 +133,7 @@ func (s *Store) planPlain(j *Job) (found bool) {
 // planUndo first applies keep to what its victim switched on. Then what that switched off returns, in commit order.
 func (s *Store) planUndo(j *Job) {
 	victim, each := j.Undoes, j.Dependents == Cut
-	j.floor = victim.floor
+	j.floor, j.rivals = victim.floor, s.rivalsOf(victim)
 	brought := func(w *write) bool { return victim.on[w] && w.on() }
 	taken := func(w *write) bool { return victim.off[w] && !w.on() }
 
@@ -169,7 +169,37 @@ func (s *Store) planUndo(j *Job) {
 func (j *Job) overrules(x, w *write) bool {
 	victim := j.Undoes
 	return x.on() == w.on() && (victim.on[x] && x.on() || victim.off[x] && !x.on()) &&
-		x.authors[len(x.authors)-1] != x.authors[x.flipsBy(victim.At)-1]
+		(x.authors[len(x.authors)-1] != x.authors[x.flipsBy(victim.At)-1] || slices.ContainsFunc(j.rivals, func(r *Job) bool { return r.asksFor(x) }))
+}
+
+// rivalsOf returns the rewinds that an undo must not reverse: those that have been made or redone since its victim, and
+// not undone since. One that went back only to after the victim was content with whatever that had done.
+func (s *Store) rivalsOf(victim *Job) (rivals []*Job) {
+	origin := func(j *Job) (first *Job, undos int) {
+		for first = j; first.Undoes != nil; undos++ {
+			first = first.Undoes
+		}
+		return first, undos
+	}
+	own, _ := origin(victim)
+	for _, j := range s.jobs {
+		if first, undos := origin(j); j.At > victim.At && first != own && first.To < victim.At {
+			if rivals = slices.DeleteFunc(rivals, func(r *Job) bool { return r == first }); undos%2 == 0 {
+				rivals = append(rivals, first)
+			}
+		}
+	}
+	return rivals
+}
+
+// asksFor reports whether a write that left a version is switched as a rewind, which is no undo, set out to have it.
+func (j *Job) asksFor(w *write) bool {
+	if w.passes() || w.at() > j.At || !j.reaches(w.Key) {
+		return false
+	} else if j.Given() {
+		return !w.on() && w.at() > j.To && j.choosesWrite(w.unit.Txn, w.Key)
+	}
+	return w.on() == w.onAt(j.To) && slices.ContainsFunc(j.Changes, func(c Change) bool { return c.Key == w.Key })
 }
 
 // tears reports whether an undo that switched w would part it from x, which a later rewind has switched the same way.

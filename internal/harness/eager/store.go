@@ -99,6 +99,7 @@ type Store struct {
 	chains   map[string][]*write
 	versions map[string][]Version
 	rewinds  []int64 // their commit timestamps
+	jobs     []*Job  // in commit order
 }
 
 // unit is what the rule keeps whole: a transaction, or one write of a transaction that is Alone.

@@ -271,6 +271,7 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 		return chain.Stale, nil
 	}
 	writes.Overrule(q.Rule)
+	writes.Heed(q.Rulings)
 	return form, writes
 }
 

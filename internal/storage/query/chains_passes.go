@@ -131,7 +131,8 @@ func (c *chainsPage) walkBeneath() error {
 		}
 		writes := cursor.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule))
 		writes.Assign(q.To, q.Rule)
-		if writes.Overrule(q.Rule); c.doubts.meet(writes) {
+		writes.Overrule(q.Rule)
+		if writes.Heed(q.Rulings); c.doubts.meet(writes) {
 			return false
 		}
 		if c.gather(writes, 0); slices.ContainsFunc(c.writes, func(w chain.Write) bool { return w.Kind == chain.Pass }) {

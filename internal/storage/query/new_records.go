@@ -13,7 +13,7 @@ import (
 func (c *chainsPage) takesNewRecords() bool {
 	q := c.query
 	return c.passes != nil && len(c.passes.all) == 0 && len(c.known) == 0 && len(c.Erased) == 0 && c.LongChain > 0 &&
-		q.Since == 0 && q.Skip == 0 && q.Rule.Undoes == 0 && !q.Tally && !q.OpenAdds
+		q.Since == 0 && q.Skip == 0 && q.Rule.Undoes == 0 && len(q.Rulings) == 0 && !q.Tally && !q.OpenAdds
 }
 
 // visitNewRecord has the effect of visit, to which it leaves every other key.

@@ -47,7 +47,7 @@ func Run(r *mvcc.Reader, request *pb.Page, l Limits) (*pb.PageResult, error) {
 		return nil, err
 	}
 	for _, list := range keys.TransactionListsOf(request) {
-		if list != nil && len(list.Ids) == 0 { // it would pass for an empty one
+		if len(list.Ids) == 0 { // it would pass for an empty one
 			return nil, pb.Errorf(pb.Code_INVALID, "the page's list of transactions has not been loaded")
 		}
 	}

@@ -50,6 +50,19 @@ type committed struct {
 	spec repair.Spec
 }
 
+// List makes the ledger a repair.Records. A job's id is its commit.
+func (l *ledger) List(context.Context, []*pb.Job) (records []*pb.Job, _ error) {
+	for _, j := range l.jobs {
+		records = append(records, &pb.Job{
+			Id: uint64(j.At), At: j.At, To: j.spec.To, Rule: j.spec.Rule, Undoes: uint64(j.spec.Rule.GetUndoes()), Phase: pb.Job_DONE,
+			Spans: j.spec.Spans, SpanCount: uint64(len(j.spec.Spans)), Account: &pb.Account{Ruled: true},
+		})
+	}
+	return records, nil
+}
+
+func (l *ledger) Spans(_ context.Context, job *pb.Job) ([]*pb.Span, error) { return job.Spans, nil }
+
 // oneTask runs each task to its end as it is started, so that a seed repeats a run.
 type oneTask struct{ sched.Runtime }
 
@@ -63,7 +76,7 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 		l.keys = append(l.keys, []byte(l.names[i]))
 	}
 	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
-	if l.IntN(6) > 0 {
+	if l.env.Records = l; l.IntN(6) > 0 {
 		l.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateNewest)}} }
 	}
 	if l.coin() {

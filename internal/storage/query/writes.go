@@ -80,6 +80,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 		if writes.Assign(q.To, q.Rule); !wanted.Left {
 			writes.Decide(q.Rule, exceptions)
 			writes.Overrule(q.Rule)
+			writes.Heed(q.Rulings)
 		}
 		all, began := passes.covering(writes), p.size
 		if len(barred) > 0 {
@@ -98,6 +99,8 @@ func (p *page) writes(q *pb.PlanQuery) error {
 				listed := p.list(w, c.Key(), version)
 				if cause != nil && !wanted.Left {
 					listed.Cause = versionOf(*cause)
+				} else if r := writes.RulingOn(w, q.Rulings); r != nil && !wanted.Left {
+					listed.Cause = versionOfRuling(r)
 				} else if undone := q.Rule.GetUndoes(); undone != 0 && w.Moved && writes.LastSwitchOf(w) > undone {
 					later := c.AsOf(writes.LastSwitchOf(w))
 					listed.Cause = c.Load(later).Version(later.At)
@@ -194,6 +197,14 @@ func (p *page) list(w chain.Write, key []byte, v *pb.Version) *pb.ListedWrite {
 // versionOf describes a write, without its value.
 func versionOf(w chain.Write) *pb.Version {
 	return &pb.Version{At: w.At, Tag: w.By.Tag, User: w.By.User, Exists: w.Kind != chain.Absent && w.Kind != chain.Pass, Added: w.Kind == chain.Add}
+}
+
+// versionOfRuling describes a rewind or a restore as the write that it would have made.
+func versionOfRuling(r *pb.Ruling) *pb.Version {
+	if r.Restore {
+		return &pb.Version{At: r.At, Tag: pb.FixTag(r.Job), User: r.User}
+	}
+	return &pb.Version{At: r.At, Tag: pb.RewindTag(r.Job), User: r.User}
 }
 
 // causes returns, for each write of a decided chain, another that makes its transaction an exception, or nil.

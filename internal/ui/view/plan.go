@@ -147,7 +147,7 @@ func (o Outcome) Exceptions() (sentences []string) {
 		if len(a.Holding) > 0 {
 			where = " The keys that hold them are in " + Prefixes(a.Holding) + "."
 		}
-		say("It %s %s as that rewind did: each has been written over or rewound since, or is tied to one that has.%s", o.tense("leaves", "left"), text.Count(a.Kept, "transaction"), where)
+		say("It %s %s as that rewind did: each has been written over, rewound or restored since, or is tied to one that has.%s", o.tense("leaves", "left"), text.Count(a.Kept, "transaction"), where)
 	case a.Kept > 0:
 		say("It %s %s in force, because of later writes%s.", o.tense("leaves", "left"), text.Count(a.Kept, "chosen transaction"), where)
 	}

@@ -1,0 +1,205 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/ebbkv/ebb/internal/base/keys"
+	"github.com/ebbkv/ebb/internal/base/pb"
+)
+
+// An undo reverses no later rewind or restore, even one that found the keys right already and so left nothing in them.
+// Its planner therefore reads the jobs' records, and tells the ranges what each of those has asked for (chain.Heed).
+//
+// A line is a job, its undos, the undos of those, and so on. The job is in force if the last of them to commit is an even number
+// of undos away from it. It has a ruling if that last one committed after the job that is being undone, and is of another line.
+
+// Records gives a plan the records of the rewinds and fixes.
+type Records interface {
+	// List returns them all, in the order of their ids. known is nil, or what it returned before.
+	List(ctx context.Context, known []*pb.Job) ([]*pb.Job, error)
+	// Spans returns all of a job's, of which its record may have only the first few.
+	Spans(ctx context.Context, job *pb.Job) ([]*pb.Span, error)
+}
+
+// rulings are those that the plan of an undo heeds.
+type rulings struct {
+	// inForce is as of the last Advance, in commit order. records has what Records.List returned last.
+	inForce []*pb.Ruling
+	records []*pb.Job
+	// ruledAt is the timestamp of that Advance.
+	ruledAt int64
+	// made has the ruling of each job that has been looked at, or nil if it has none.
+	made map[uint64]*pb.Ruling
+}
+
+// undoneFix returns the id of the fix that a spec undoes, or 0. Its To must also be just before that fix's commit.
+func (s Spec) undoneFix() uint64 {
+	if f := s.Rule.GetFilter(); len(f.GetTags()) == 1 && f.SizeVT() == (&pb.Filter{Tags: f.Tags}).SizeVT() && s.Rule.Dependents != pb.Rule_UNDO {
+		return pb.FixOfTag(f.Tags[0])
+	}
+	return 0
+}
+
+func (r *rulings) apply(p *Plan) bool {
+	return p.env.Records != nil && (p.Rule.GetUndoes() != 0 || p.undoneFix() != 0)
+}
+
+// advance finds the rulings as of a timestamp. It returns ErrStale if they differ for keys that the plan has read.
+func (r *rulings) advance(ctx context.Context, p *Plan, at int64) (err error) {
+	if !r.apply(p) {
+		return nil
+	} else if r.records, err = p.env.Records.List(ctx, r.records); err != nil {
+		return err
+	}
+	now, err := r.asOf(ctx, p, at, nil)
+	if err != nil {
+		return err
+	} else if r.ruledAt != 0 && r.differ(p, now) {
+		return ErrStale
+	} else if len(now) > 0 && p.env.Policy != nil {
+		err = p.env.Policy().Require(pb.GateRulings, "an undo beneath a later rewind or restore of the same keys")
+	}
+	r.inForce, r.ruledAt = now, at
+	return err
+}
+
+// confirm is for inside the fence. A job that is fencing too may yet commit at an earlier timestamp.
+func (r *rulings) confirm(ctx context.Context, p *Plan, at int64) (err error) {
+	if !r.apply(p) {
+		return nil
+	} else if r.records, err = p.env.Records.List(ctx, r.records); err != nil {
+		return err
+	}
+	if now, err := r.asOf(ctx, p, at, nil); err != nil {
+		return err
+	} else if r.differ(p, now) {
+		return ErrStale
+	}
+	for _, job := range r.records {
+		if job.Phase != pb.Job_FENCING || job.Id == p.Job {
+			continue
+		}
+		if then, err := r.asOf(ctx, p, at, job); err != nil {
+			return err
+		} else if r.differ(p, then) {
+			return pb.Errorf(pb.Code_CONFLICT, "rewind %d is being committed, and may want the same keys as they are", job.Id)
+		}
+	}
+	return nil
+}
+
+// differ reports whether some other rulings could change what the plan has read. A new plain rewind does not count, since it
+// has a switch in each key that it rules on, and the next reading finds that.
+func (r *rulings) differ(p *Plan, others []*pb.Ruling) bool {
+	changed := slices.DeleteFunc(slices.Concat(r.inForce, others), func(x *pb.Ruling) bool {
+		return slices.Contains(r.inForce, x) && slices.Contains(others, x) || !x.Restore && x.Filter == nil && (x.At == 0 || x.At > r.ruledAt)
+	})
+	if len(changed) == 0 {
+		return false
+	}
+	p.mu.Lock()
+	concerned := p.Concerned()
+	p.mu.Unlock()
+	return slices.ContainsFunc(changed, func(x *pb.Ruling) bool { return keys.Meet(x.Spans, concerned) })
+}
+
+// asOf returns the rulings as of a timestamp. If next is set, that job is taken to have committed last.
+func (r *rulings) asOf(ctx context.Context, p *Plan, at int64, next *pb.Job) (found []*pb.Ruling, _ error) {
+	undone := p.To + 1
+	var later []*pb.Job
+	// The lines that have been seen to, by their first jobs, begin with the undo's own.
+	seen := map[*pb.Job]bool{}
+	for _, job := range r.records {
+		switch {
+		case job.At == at+1 && job.Undoes != 0 && job.To == p.To && !job.Account.GetRuled(): // the plan is for a listing of that undo, which heeded none
+			return nil, nil
+		case job.At == undone && (p.Rule.Undoes != 0 || job.Id == p.undoneFix()):
+			first, _ := r.firstOfLine(job)
+			seen[first] = true
+		case undone < job.At && job.At <= at:
+			later = append(later, job)
+		}
+	}
+	if len(seen) == 0 && p.Rule.Undoes == 0 { // it only chooses a fix's tag
+		return nil, nil
+	}
+	if slices.SortStableFunc(later, func(a, b *pb.Job) int { return cmp.Compare(a.At, b.At) }); next != nil {
+		later = append(later, next)
+	}
+	for _, job := range slices.Backward(later) {
+		first, inForce := r.firstOfLine(job)
+		if !seen[first] && inForce {
+			ruling, err := r.of(ctx, p, first)
+			if err != nil {
+				return nil, err
+			} else if ruling != nil {
+				found = append(found, ruling)
+			}
+		}
+		seen[first] = true
+	}
+	slices.Reverse(found)
+	return found, nil
+}
+
+// firstOfLine also reports whether a job leaves that one in force.
+func (r *rulings) firstOfLine(job *pb.Job) (first *pb.Job, inForce bool) {
+	for inForce = true; job.Undoes != 0; inForce = !inForce {
+		i, found := slices.BinarySearchFunc(r.records, job.Undoes, func(job *pb.Job, id uint64) int { return cmp.Compare(job.Id, id) })
+		if !found {
+			return job, false
+		}
+		job = r.records[i]
+	}
+	return job, inForce
+}
+
+// of returns the ruling of the first job of a line, or nil if it can have nothing against the undo.
+func (r *rulings) of(ctx context.Context, p *Plan, job *pb.Job) (*pb.Ruling, error) {
+	restore, lost := job.Fix.GetRestore(), job.SpanCount == 0
+	// A rewind that goes back to after the undone job, or that is of disk format 1 and so counts as a write, has none.
+	if restore == nil && (job.Fix != nil || job.To > p.To || p.Rule.Undoes == 0 || job.Rule == nil && !lost) {
+		return nil, nil
+	} else if made, known := r.made[job.Id]; known {
+		return made, nil
+	}
+	ruling := &pb.Ruling{Job: job.Id, At: job.At, User: job.User, Spans: p.Spans, To: job.To, Restore: restore != nil, Until: restore.GetUntil()}
+	if !lost { // one whose record a recovery has lost passes for a plain rewind of all keys
+		spans, err := p.env.Records.Spans(ctx, job)
+		if err != nil {
+			return nil, err
+		}
+		ruling.Spans = keys.Subtract(keys.Common(spans, p.Spans), job.Leave)
+	}
+	if filter := job.Rule.GetFilter(); len(ruling.Spans) == 0 {
+		ruling = nil
+	} else if restore == nil && !filter.Empty() {
+		ruling.Filter = filter.CloneVT()
+	}
+	if list := ruling.GetFilter().GetList(); list != nil {
+		if _, err := p.env.LoadList(ctx, list); pb.Is(err, pb.Code_TOO_OLD) { // the rest of its filter chooses at least as much
+			ruling.Filter.List = nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if r.made == nil {
+		r.made = map[uint64]*pb.Ruling{}
+	}
+	if job.At != 0 {
+		r.made[job.Id] = ruling
+	}
+	return ruling, nil
+}
+
+// within returns what the rulings say of the keys of a span.
+func (r *rulings) within(span *pb.Span) (some []*pb.Ruling) {
+	for _, x := range r.inForce {
+		if spans := keys.Overlapping(x.Spans, span); len(spans) > 0 {
+			some = append(some, &pb.Ruling{Job: x.Job, At: x.At, User: x.User, Spans: spans, To: x.To, Filter: x.Filter, Restore: x.Restore, Until: x.Until})
+		}
+	}
+	return some
+}
