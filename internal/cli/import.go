@@ -281,7 +281,7 @@ func (m *importer) load(ctx context.Context) error {
 	again := "Importing again is safe."
 	if m.pipe != nil {
 		m.read.Note = progress.note
-		if err = loader.Load(ctx, bulk.Read(m.pipe, m.read)); err != nil {
+		if err = loader.Load(ctx, bulk.ReadPipe(m.pipe, m.read)); err != nil {
 			err = fmt.Errorf("%s: %w", m.pipeName, err)
 		}
 	} else if err = loader.LoadFiles(ctx, file, record); record.Close() && err != nil && loader.Rows.Load() > 0 {
@@ -293,6 +293,9 @@ func (m *importer) load(ctx context.Context) error {
 	if err != nil {
 		partial := file.Keys.Unwritable || file.Rows == 0 && !spans(file.Keys)[0].IsAll()
 		return importFailure(err, loader, file.Rows, again, rewindTries(), partial)
+	}
+	if loader.Ahead.Count > 0 {
+		return countersAhead(loader, rewindTries())
 	}
 	written := client.Filter{Tags: []string{loader.Tag}}
 	if m.pipe != nil || loader.Tries == "" { // only a whole file's checksum is a tag that no other rows will get
@@ -311,6 +314,16 @@ func (m *importer) load(ctx context.Context) error {
 		a.printf("To take them back: %s", rewind(loader.Keys, written))
 	}
 	return nil
+}
+
+// countersAhead ends an import that has written all that it may.
+func countersAhead(l *bulk.Loader, rewind string) error {
+	left := fmt.Sprintf("%.200q is a counter, and is past the number in its row. The import left %s like that, since numbers could be issued twice; an administrator can force the write.",
+		l.Ahead.First, text.Count(l.Ahead.Count, "counter"))
+	if l.Rows.Load() == l.Ahead.Count {
+		return usagef("%s\nNothing was written", left)
+	}
+	return unfinished("%s\nAll other rows were written, so there is no need to import again. To take them back:\n  %s", left, rewind)
 }
 
 // importFailure says what a failed import has left behind. If partial, a try with more rights could write outside the rewind's spans.
@@ -332,6 +345,8 @@ func importFailure(err error, l *bulk.Loader, checked int64, again, rewind strin
 	what := "them back, now or after that"
 	if errors.Is(err, client.ErrErased) {
 		again, what = "Take the erased keys out of the rows before you import again.", "back what was written"
+	} else if errors.Is(err, client.ErrInvalid) {
+		again = "That row will be refused each time, so correct it or take it out before you import again."
 	}
 	if l.Tries == "" { // nothing tells a second try from the tag's other writes
 		what = "back all that has the tag " + view.Tag(l.Tag) + " from this import on"

@@ -35,7 +35,7 @@ These are three runs each of `import --dry-run` on 3 million shuffled rows, alte
 
 - No format but Ebb's own, and psql's with its count, shows a cut between two rows.
 - Without quoting, a value that has a line feed and then a delimiter reads as two rows. Only psql's count shows that.
-- A pipe's repeat that is over about 16,000 rows from the first is found at the end, when it may have been written. The command then prints the rewind.
+- A pipe's repeat that is over about 16,000 rows from the first is found at the end, when it may have been written. The command then prints the rewind. That has [since been fixed](pipe-wrote-a-repeated-key.md).
 
 **Tests.** `TestRowIsReadAsExportedOrItsLineIsNamed`, `TestRepeatedKeyIsFoundHoweverFarApart` and `TestImportOfSeveralFiles`. Five tests that repeat keys on purpose now pass the flag, and one table of a test of UTF-16 got its last line end.
 

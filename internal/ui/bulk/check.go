@@ -86,7 +86,7 @@ func (k checker) all(ctx context.Context, files []File) (*Contents, error) {
 	if err := g.Wait(); err != nil {
 		return nil, err
 	}
-	if err := seen.finish(); err != nil {
+	if err := seen.search(); err != nil {
 		return nil, err
 	}
 	all := &Contents{Keys: k.none}

@@ -25,14 +25,29 @@ type store interface {
 	put(ctx context.Context, tag string, rows []Row) (client.Timestamp, error)
 }
 
-type cluster struct{ *client.Client }
+type cluster struct {
+	*client.Client
+	ahead *CountersAhead
+}
 
 func (c cluster) put(ctx context.Context, tag string, rows []Row) (client.Timestamp, error) {
-	writes := make([]client.Write, len(rows))
-	for i, row := range rows {
-		writes[i] = client.Put(row.Key, row.Value)
+	for len(rows) > 0 {
+		writes := make([]client.Write, len(rows))
+		for i, row := range rows {
+			writes[i] = client.Put(row.Key, row.Value)
+		}
+		at, err := c.WithTag(tag).Batch(ctx, writes)
+		if !errors.Is(err, client.ErrInvalid) {
+			return at, err
+		}
+		rest, ahead := c.withoutReached(ctx, rows)
+		if len(rest) == len(rows) {
+			return at, err
+		}
+		rows = rest
+		c.ahead.add(ahead)
 	}
-	return c.WithTag(tag).Batch(ctx, writes)
+	return 0, nil
 }
 
 // Loader writes rows in waves, several at once. Of two rows with one key, the later always wins.
@@ -57,6 +72,7 @@ type Loader struct {
 	Keys        Extent           // gains the rows that were sent and not denied
 	At          client.Timestamp // of the last commit
 	mu          sync.Mutex       // guards them until then
+	Ahead       CountersAhead
 
 	store     store
 	waveBytes int
@@ -65,7 +81,9 @@ type Loader struct {
 
 // NewLoader returns a Loader that writes through c, to a cluster of so many nodes.
 func NewLoader(c *client.Client, nodes int) *Loader {
-	return &Loader{store: cluster{c}, waveBytes: waveBytes, flight: flight{more: max(0, min(nodes, widestCluster)-2) / 2}}
+	l := &Loader{waveBytes: waveBytes, flight: flight{more: max(0, min(nodes, widestCluster)-2) / 2}}
+	l.store = cluster{c, &l.Ahead}
+	return l
 }
 
 // Load writes rows as they come, or stops at the first failure.

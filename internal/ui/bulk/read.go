@@ -78,6 +78,13 @@ func Read(r io.Reader, opts ReadOptions) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		seen := newRepeats(opts, nil)
 		defer seen.close()
+		readRows(r, opts, seen)(yield)
+	}
+}
+
+// readRows adds the rows to seen. It may yield one whose repeat it finds only at the end.
+func readRows(r io.Reader, opts ReadOptions, seen *repeats) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
 		var repeat error
 		wanted := true
 		err := readChunks(r, opts, func(c *chunk) bool {
@@ -91,7 +98,7 @@ func Read(r io.Reader, opts ReadOptions) iter.Seq2[Row, error] {
 			return repeat == nil
 		})
 		if err = cmp.Or(repeat, err); err == nil && wanted {
-			err = seen.finish()
+			err = seen.search()
 		}
 		if err != nil && wanted {
 			yield(Row{}, err)

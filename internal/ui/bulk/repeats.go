@@ -26,7 +26,7 @@ const (
 // repeats finds a key that two rows have, in input of any size. It is safe for concurrent use.
 //
 // A repeat among recent rows is found as it is added. All keys also go to buckets, by their hashes, which spill to a temporary file.
-// finish searches one bucket at a time. A hash has 128 bits, so a false repeat is less likely than a fault of the memory.
+// search goes over one bucket at a time. A hash has 128 bits, so a false repeat is less likely than a fault of the memory.
 type repeats struct {
 	files []File // empty for a pipe
 	seeds [2]maphash.Seed
@@ -45,6 +45,8 @@ type repeats struct {
 type bucket struct {
 	spilled []segment
 	rest    []byte
+	// searched is how many of its bytes are known to have no repeat among them.
+	searched int
 }
 
 type keyHash [2]uint64
@@ -110,9 +112,7 @@ func (r *repeats) refuse(key string, here, other place) error {
 
 func (r *repeats) spillBucket(b *bucket) (err error) {
 	if r.spill == nil {
-		if r.spill, err = os.CreateTemp("", "ebb-import"); err == nil {
-			err = os.Remove(r.spill.Name())
-		}
+		r.spill, err = namelessFile()
 	}
 	if err == nil {
 		_, err = r.spill.Write(b.rest)
@@ -122,6 +122,15 @@ func (r *repeats) spillBucket(b *bucket) (err error) {
 	return spillFailure(err)
 }
 
+// namelessFile returns a temporary file that is gone once it is closed, however the process ends.
+func namelessFile() (*os.File, error) {
+	f, err := os.CreateTemp("", "ebb-import")
+	if err == nil {
+		err = os.Remove(f.Name())
+	}
+	return f, err
+}
+
 func spillFailure(err error) error {
 	if err == nil {
 		return nil
@@ -129,29 +138,44 @@ func spillFailure(err error) error {
 	return fmt.Errorf("the search for repeated keys needs %d bytes a row in a temporary file; set TMPDIR, or pass --allow-repeats: %w", spilledBytes, err)
 }
 
-// finish looks for a repeat among all the rows, once they have been added.
-func (r *repeats) finish() error {
+// search looks for a repeat among all the rows that have been added.
+func (r *repeats) search() error {
 	if r == nil || !r.unsorted {
 		return nil
 	}
-	for _, b := range r.buckets {
-		var data []byte
+	defer clear(r.seen)
+	var data []byte
+	for i := range r.buckets {
+		b := &r.buckets[i]
+		data = data[:0]
 		for _, s := range b.spilled {
-			data = append(data, make([]byte, s.length)...)
+			data = slices.Grow(data, int(s.length))[:len(data)+int(s.length)]
 			if _, err := r.spill.ReadAt(data[int64(len(data))-s.length:], s.offset); err != nil {
 				return spillFailure(err)
 			}
 		}
+		data = append(data, b.rest...)
 		clear(r.seen)
-		for entry := range slices.Chunk(append(data, b.rest...), spilledBytes) {
-			hash, here := keyHash{binary.BigEndian.Uint64(entry), binary.BigEndian.Uint64(entry[8:])}, place(binary.BigEndian.Uint64(entry[16:]))
+		for entry := range slices.Chunk(data[b.searched:], spilledBytes) {
+			hash, here := splitEntry(entry)
 			if other, again := r.seen[hash]; again {
 				return r.blame(here, r.refuse("its key", here, other))
 			}
 			r.seen[hash] = here
 		}
+		for entry := range slices.Chunk(data[:b.searched], spilledBytes) {
+			hash, other := splitEntry(entry)
+			if here, again := r.seen[hash]; again {
+				return r.blame(here, r.refuse("its key", here, other))
+			}
+		}
+		b.searched = len(data)
 	}
 	return nil
+}
+
+func splitEntry(entry []byte) (keyHash, place) {
+	return keyHash{binary.BigEndian.Uint64(entry), binary.BigEndian.Uint64(entry[8:])}, place(binary.BigEndian.Uint64(entry[16:]))
 }
 
 func (r *repeats) blame(at place, err error) error {

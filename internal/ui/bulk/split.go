@@ -38,7 +38,7 @@ func (c *Contents) SplitAhead(ctx context.Context, db *client.Client, nodes int,
 	if err != nil {
 		return err
 	}
-	cuts, err := c.cuts(ctx, cluster{db}, max(leastRangeBytes, min(c.bytes/(rangesPerNode*nodes), int(policy.RangeBytes/2))))
+	cuts, err := c.cuts(ctx, cluster{Client: db}, max(leastRangeBytes, min(c.bytes/(rangesPerNode*nodes), int(policy.RangeBytes/2))))
 	if err != nil || len(cuts) == 0 {
 		return err
 	}
