@@ -37,7 +37,8 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 		news.Nodes, news.Notices = append(news.Nodes, m.dismissals(op.Meet.GetNodes())...), standing
 		return &pb.ControlResult{Meet: news}, nil
 	case *pb.Control_CompareUsers_:
-		return &pb.ControlResult{LaterUsers: m.laterUsers(op.CompareUsers.GetEdition())}, nil
+		later, err := m.laterUsers(op.CompareUsers.GetEdition())
+		return &pb.ControlResult{LaterUsers: later}, err
 	case *pb.Control_ShareEpoch:
 		state, err := m.epochs.Answer(ctx, op.ShareEpoch)
 		return &pb.ControlResult{Keeper: state}, err

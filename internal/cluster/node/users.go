@@ -116,13 +116,16 @@ func (m *member) compareUsers(asked []uint32) (helpful []uint32) {
 	return helpful[:min(len(helpful), need)]
 }
 
-// laterUsers answers a peer's comparison.
-func (m *member) laterUsers(theirs *pb.Edition) *pb.Update {
-	k := m.known.Load()
-	if k.Edition.GetAt() <= theirs.GetAt() || k.Edition.GetUsers() == theirs.GetUsers() {
-		return nil
+// laterUsers answers a peer's comparison. Only the settings say that the users are suspended, so a peer that may lack those gets no answer.
+func (m *member) laterUsers(theirs *pb.Edition) (*pb.Update, error) {
+	switch k := m.known.Load(); {
+	case k.Policy.GetSettings().GetUsersUnconfirmed() && k.Edition.GetAt() >= theirs.GetAt() && k.Edition.GetRules() != theirs.GetRules():
+		return nil, pb.Errorf(pb.Code_CONFLICT, "a recovery has suspended the users")
+	case k.Edition.GetAt() <= theirs.GetAt() || k.Edition.GetUsers() == theirs.GetUsers():
+		return nil, nil
+	default:
+		return &pb.Update{Edition: k.Edition, Users: &pb.UserList{Users: k.Users}}, nil
 	}
-	return &pb.Update{Edition: k.Edition, Users: &pb.UserList{Users: k.Users}}
 }
 
 // withUsers returns what is known after a peer's later users. The rest stays as it was, until the next report.
