@@ -19,7 +19,7 @@ type CounterChange struct {
 // DeclareCounters changes Policy.Counters, and needs the admin right. A counter is a whole number that only rises: every repair leaves it,
 // and any write but an add or a put that raises it is ErrInvalid, unless it is forced. The error is also ErrInvalid if a key
 // under a new prefix holds something else. Until a cluster has declared its counters, or none, each repair must answer for itself.
-// While a node has not confirmed new counters, the error is ErrUnknownOutcome and names it: repairs leave them, but that node may let a write lower them.
+// While a range of new counters has not logged them, the error is ErrUnknownOutcome and names it: repairs leave them, but a write may lower them.
 func (c *Client) DeclareCounters(ctx context.Context, change CounterChange) (Policy, error) {
 	if _, err := keys.ChangePrefixes(nil, change.Add, nil, keys.CounterPrefixes); err != nil {
 		return Policy{}, failure(ctx, err)
@@ -72,38 +72,78 @@ func (p Policy) leaving() *pb.Settings {
 	return &pb.Settings{AlwaysLeave: p.AlwaysLeave, CountersNamed: p.CountersNamed, Counters: p.Counters, NoCounters: p.NoCounters}
 }
 
+// LostDraws is a prefix of counters from which a recovery or a whole restore may have lost draws.
+type LostDraws struct {
+	Prefix []byte
+	// Held says that a draw is ErrFrozen unless it is forced, until AdvanceCounters or ConfirmCounters.
+	Held bool
+	// Floor is how far they have been moved ahead. A counter without a key may have been lost, so it counts as deleted at that number.
+	Floor int64
+}
+
 // AdvanceCounters adds n to every counter, and returns how many that is. A deleted one comes back as a key. Do so after a whole restore
-// or a recovery, which may have lost draws whose numbers are in use elsewhere.
+// or a recovery, which may have lost draws whose numbers are in use elsewhere. It then needs the admin right, and also releases
+// the prefixes of Policy.LostDraws and raises their floors. If the user has no right in some prefix, the error is ErrDenied and nothing has moved.
 // It takes several transactions. After an error, run it again: that only skips more numbers.
 func (c *Client) AdvanceCounters(ctx context.Context, n int64) (advanced int, err error) {
 	if n <= 0 {
 		return 0, errorf(ErrInvalid, "counters can only be moved ahead, by a number above zero")
 	}
-	policy, err := c.Policy(ctx)
-	if err != nil || len(policy.Counters) == 0 {
+	resp, err := c.ask(ctx, &pb.Request{Op: &pb.Request_GetPolicy{GetPolicy: &pb.GetPolicy{}}})
+	switch policy := resp.GetPolicy(); {
+	case err != nil:
 		return 0, err
+	case policy.GetReach().GetOtherCounters():
+		return 0, errorf(ErrDenied, "the cluster has counters that the user has no right over, so none was moved; an administrator can move them all")
+	case policy.GetStale():
+		return 0, errorf(ErrUnavailable, "the meta range does not say which counters there are, so none was moved")
+	}
+	settings := resp.GetPolicy().GetSettings()
+	mayHaveLost := len(settings.GetLostDraws()) > 0
+	if advanced, err = addToAll(ctx, c, policyOf(resp.GetPolicy()).CounterSpans(), n, mayHaveLost); err == nil && mayHaveLost {
+		_, err = c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: &pb.Configure{Advanced: &pb.Advanced{By: n, Revision: settings.CountersRevision}}}})
+	}
+	return advanced, err
+}
+
+// ConfirmCounters says that no number which a recovery or a whole restore has lost is in use, or that the counters have been
+// moved past those. It empties Policy.LostDraws, so counters take draws again, and new ones start at 0. It needs the admin right.
+func (c *Client) ConfirmCounters(ctx context.Context) error {
+	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: &pb.Configure{ConfirmCounters: true}}})
+	return err
+}
+
+// addToAll adds n to the counters in some spans, with those that are deleted.
+func addToAll(ctx context.Context, c *Client, spans []Span, n int64, force bool) (added int, _ error) {
+	if len(spans) == 0 {
+		return 0, nil
 	}
 	const batch = 64 // few enough to hold up no draw for long
 	var adds []Write
 	flush := func() error {
 		if len(adds) > 0 {
-			if _, err := c.Batch(ctx, adds); err != nil {
+			wire, err := Txn{Then: adds, Tag: c.tag, Force: force}.wire()
+			if err != nil {
+				return err
+			}
+			wire.Alone = true // as in Batch
+			if _, err := c.commit(ctx, wire); err != nil {
 				return err
 			}
 		}
-		advanced, adds = advanced+len(adds), nil
+		added, adds = added+len(adds), nil
 		return nil
 	}
 	withDeleted := &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{KeysOnly: true, DeletedCounters: true}}}
-	counters := Listing[Row]{unpack: unpackRows, pages: c.pages(ctx, query{spans: policy.CounterSpans(), at: AsOfNow, kind: withDeleted})}
+	counters := Listing[Row]{unpack: unpackRows, pages: c.pages(ctx, query{spans: spans, at: AsOfNow, kind: withDeleted})}
 	for row, err := range counters.All() {
 		if adds = append(adds, Add(row.Key, n)); err == nil && len(adds) == batch {
 			err = flush()
 		}
 		if err != nil {
-			return advanced, err
+			return added, err
 		}
 	}
-	err = flush()
-	return advanced, err
+	err := flush()
+	return added, err
 }

@@ -88,6 +88,10 @@ type Policy struct {
 	// Counters has the prefixes of the keys that are declared counters, and NoCounters says that there are none. See Client.DeclareCounters.
 	Counters   [][]byte
 	NoCounters bool
+	// OtherCounters says that Counters leaves out prefixes in which the user has no right.
+	OtherCounters bool
+	// LostDraws has the prefixes of counters from which a recovery or a whole restore may have lost draws.
+	LostDraws []LostDraws
 	// CountersNamed says that release 0.5.0 took AlwaysLeave to have every counter. That counts as a declaration, but restricts no write.
 	CountersNamed bool
 	// Doubts are those on record. CheckDate also asks the nodes for theirs.
@@ -118,6 +122,8 @@ func policyOf(p *pb.Policy) Policy {
 		Stale:   p.GetStale(),
 
 		AlwaysLeave: s.GetAlwaysLeave(), CountersNamed: s.GetCountersNamed(), Counters: s.GetCounters(), NoCounters: s.GetNoCounters(),
+		OtherCounters: p.GetReach().GetOtherCounters(),
+		LostDraws:     each(s.GetLostDraws(), func(l *pb.LostDraws) LostDraws { return LostDraws{l.Prefix, l.Held, l.Floor} }),
 	}
 }
 

@@ -32,7 +32,7 @@ type Status struct {
 type Problem struct {
 	// Kind is range_unavailable, node_down, disk_full, under_replicated, node_slow, rewind_stuck, closed_lag,
 	// clock_offset, collection_held, version_held, copy_failing, decommission_stuck, freeze_unfinished, fragile,
-	// link_failing, backup_late, certificate_expiring, range_abandoned, users_suspended, backups_unconfirmed, checks_unconfirmed or timekeepers_unavailable.
+	// link_failing, backup_late, certificate_expiring, range_abandoned, counters_held, users_suspended, backups_unconfirmed, checks_unconfirmed or timekeepers_unavailable.
 	Kind    string
 	Message string
 	// Range and Node are 0 unless the problem is with one.

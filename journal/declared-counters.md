@@ -35,6 +35,7 @@ that is two writers who both drew it. `TestOfRacingPutsOfOneNumberOnlyOneCommits
 | **In the leader's evaluator, by the settings that its node last heard** | Chosen. Every path already goes through it: one range, a prepare, a group. A refusal is the branch's own error, so it counts only if that branch is taken. |
 
 The price is that a node which has not heard the declaration does not enforce it. The command first waited only for the live nodes, [which was too little](bugs/declaration-returned-before-it-held.md). It now succeeds only once all have saved it, and the next section catches what slips through before that.
+An old disk still forgot it, so since cluster version 7 [the ranges log the rules](rules-of-counters-in-the-ranges.md).
 A cluster without counters pays one length test for each transaction. With some, each written key is compared with each prefix, and a blind put to a counter reads it, as an add does.
 The refusal is `INVALID`, like an add to text. `REFUSED` was the first choice, but clients take that for a failed rewind, and every path already treats `INVALID` as final.
 

@@ -109,16 +109,15 @@ func TestAFixIsRefusedIfAnotherWriterLoweredTheCounter(t *testing.T) {
 	s.run("ebb get invoice/3").prints("100\n")
 }
 
-func TestADeclarationSaysWhichNodeHasNotHeardIt(t *testing.T) {
+func TestADeclarationHoldsThoughANodeIsDown(t *testing.T) {
 	t.Parallel()
 	s, c := startWith(t, devcluster.Options{Nodes: 3})
 	c.Kill(2)
-	s.exits(7, "ebb settings --counters n/").says("is recorded", "not confirmed")
-	s.run("ebb settings").says("n/")
+	s.run("ebb settings --counters n/ --timeout 1m; ebb add n/a 10 --timeout 1m")
 	if err := c.Restart(2); err != nil {
 		t.Fatal(err)
 	}
-	s.run("ebb settings --counters n/ --timeout 1m")
+	s.exits(2, "ebb put n/a 1 --timeout 1m").says("is a counter")
 }
 
 func TestCountersAreMovedAhead(t *testing.T) {
@@ -139,6 +138,17 @@ func TestADeletedCounterIsMovedAheadByWhoeverMayDrawIt(t *testing.T) {
 	s.run("ebb users grant app write --prefix n/")
 	s.eventually("ebb --token-file token counters --advance 100")
 	s.run("ebb counters").prints("n/a\t105\nn/z\t107\n")
+}
+
+func TestCountersAreMovedAheadAllOrNone(t *testing.T) {
+	t.Parallel()
+	s := startSecure(t)
+	s.run("ebb settings --counters n/ --counters secret/; ebb txn add n/a 5 add secret/a 7")
+	s.run("ebb users add app >token; ebb users grant app read,write --prefix n/")
+	s.eventually("ebb --token-file token get n/a")
+	s.exits(1, "ebb --token-file token counters --advance 100").says("none was moved").lacks("secret")
+	s.run("ebb --token-file token counters").says("n/a", "other counters").lacks("secret")
+	s.run("ebb counters").prints("n/a\t5\nsecret/a\t7\n")
 }
 
 func TestAPlainRewindLeavesWhatTheSettingsDoOutsideItsSpansToo(t *testing.T) {
@@ -174,7 +184,10 @@ func TestAWholeRestoreAndARecoveryOfferToMoveCountersAhead(t *testing.T) {
 		t.Helper()
 		offer.says("would be issued again", "counters --advance N")
 		s.exits(2, "ebb del n/a").says("is a counter")
+		s.run("ebb add n/a 1 2>&1 || true").says("refuses draws", "counters --advance N")
+		s.run("ebb status; ebb settings").says(`the counters under "n/" refuse draws`, "n/ refuses draws")
 		s.run("ebb counters --advance 100 >&2; ebb counters").prints("n/a\t105\nn/gone\t107\nn/t/1\t109\n")
+		s.run("ebb add n/lost 1; ebb ranges confirm counters >&2; ebb add n/new 1").prints("101\n1\n")
 	}
 	restored, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1, Unformed: true})
 	follow(restored, restored.run("ebb init --restore $ROOT/b"))

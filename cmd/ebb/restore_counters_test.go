@@ -111,7 +111,7 @@ func TestADeletedCounterKeepsItsNumberPastTheWindow(t *testing.T) {
 	s.run("ebb backup run $ROOT/whole >&2; ebb add n/new 1").prints("8\n")
 
 	restored, _ := startWithRoot(t, strings.TrimSpace(s.run("echo $ROOT").stdout), devcluster.Options{Nodes: 1, Unformed: true})
-	restored.run("ebb init --restore $ROOT/whole")
+	restored.run("ebb init --restore $ROOT/whole; ebb ranges confirm counters")
 	restored.run("ebb add n/new 1").prints("8\n")
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -23,10 +24,12 @@ func countersCommand(a *app) *cobra.Command {
 		Short: "List the counters, or move them all ahead",
 		Long: `List the keys that ebb settings --counters has declared, with their numbers.
 
-A whole restore or a recovery may lose the latest draws, while their numbers are already on invoices elsewhere.
---advance adds N to every counter, so choose more than any can have issued in the time that was lost. A counter that
-was first drawn in that time is gone, and needs an ebb add of its own. A deleted one is advanced too, and comes back.
-If the command is interrupted, run it again.`,
+A whole restore or a recovery may lose the latest draws, while their numbers are already on invoices elsewhere. Those
+prefixes then refuse draws until an administrator runs this with --advance, or runs ebb ranges confirm counters.
+
+--advance adds N to every counter, so choose more than any can have issued in the time that was lost. A deleted one is
+advanced too, and comes back. One that was first drawn in that time is gone, so new counters under those prefixes go on
+from N as well. If the command is interrupted, run it again.`,
 		Example: `  ebb counters
   ebb counters --advance 100000`,
 		Args: arguments(0, 0),
@@ -39,6 +42,9 @@ If the command is interrupted, run it again.`,
 				return exitf(exitNotFound, "no key that you have a right over is declared a counter; to declare some: %s", a.command("settings", "--counters", "PREFIX"))
 			case ahead == 0:
 				_, err := list(a, a.client.Scan(ctx, policy.CounterSpans(), client.ScanOptions{At: client.AsOfNow}).All(), bulk.RowSize, a.appendRow)
+				if err == nil && policy.OtherCounters {
+					a.notef("The cluster has other counters, which you have no right over.")
+				}
 				return err
 			}
 			return a.advanceCounters(ctx, int64(ahead))
@@ -60,14 +66,32 @@ func (a *app) advanceCounters(ctx context.Context, by int64) error {
 		return a.printJSON(object{"advanced": n, "by": by})
 	}
 	a.printf("Moved %s ahead by %s.", text.Count(n, "counter"), text.Number(by))
+	if policy, err := a.client.Policy(ctx); err == nil && len(policy.LostDraws) > 0 {
+		a.notef("A counter that was first drawn in the lost time is gone, so new ones skip those numbers too: %s. Such a one takes a put, or a draw that reads it, "+
+			"only after `ebb add KEY 0`. Once you have added any that were lost, let new ones start at 0: %s", describeLostDraws(policy), a.command("ranges", "confirm", "counters"))
+	}
 	return nil
 }
 
+func describeLostDraws(policy client.Policy) string {
+	return strings.Join(result.Each(policy.LostDraws, func(lost client.LostDraws) string {
+		if lost.Held {
+			return text.Value(lost.Prefix) + " refuses draws"
+		}
+		return text.Value(lost.Prefix) + " starts above " + text.Number(lost.Floor)
+	}), ", ")
+}
+
 // offerToAdvance follows a whole restore or a recovery, which may have lost the latest writes to some spans.
+// Declared counters are then held, unless a node of release 0.6.0 ran it.
 func (a *app) offerToAdvance(ctx context.Context, lost []client.Span) {
 	const lead = "Numbers that were drawn in the time that is lost would be issued again."
 	policy, err := a.client.Policy(ctx)
 	switch counters := policy.CounterSpans(); {
+	case slices.ContainsFunc(policy.LostDraws, func(lost client.LostDraws) bool { return lost.Held }):
+		a.notef("%s So %s until you move the counters ahead by more than any can have issued, or say that no lost number is in use:\n  %s\n  %s",
+			lead, describeLostDraws(policy), a.command("counters", "--advance", "N"), a.command("ranges", "confirm", "counters"))
+	case len(lost) == 0:
 	case err != nil || meet(counters, lost):
 		a.notef("%s Before the applications write, move the counters ahead by more than any can have issued: %s", lead, a.command("counters", "--advance", "N"))
 	case len(counters) == 0 && !policy.NoCounters:
@@ -123,6 +147,8 @@ func counterPrefixes(policy client.Policy) []string { return result.Each(policy.
 
 func describeCounters(policy client.Policy) string {
 	switch {
+	case len(policy.LostDraws) > 0:
+		return strings.Join(counterPrefixes(policy), ", ") + "; since a recovery or a restore, " + describeLostDraws(policy)
 	case len(policy.Counters) > 0:
 		return strings.Join(counterPrefixes(policy), ", ")
 	case policy.NoCounters:

@@ -62,6 +62,7 @@ func (a adminCommands) recoverRanges(ctx context.Context, opts client.RecoverOpt
 	if progress.stop(); err != nil {
 		return err
 	} else if dryRun || !r.Needed() {
+		defer a.offerToAdvance(ctx, nil) // an earlier one may have finished by itself
 		return a.printRecovery(r)
 	}
 	if !yes {
@@ -117,6 +118,7 @@ func recoveriesCommand(a *app) *cobra.Command {
 			if i < 0 {
 				return exitf(exitNotFound, "there is no recovery %q; `ebb ranges recoveries` lists them", args[0])
 			}
+			defer a.offerToAdvance(ctx, nil)
 			if err := a.admin().printRecovery(all[i]); err != nil || !all[i].Finished {
 				return err
 			}

@@ -10,4 +10,6 @@
 
 Passing over nodes that have been silent for long, as a grant does, was not enough. A node's rights run out with a lease, but its settings do not, and a silent node can lead a range. A lease on settings would stop writes while the meta range is down.
 
-**Test.** `TestADeclarationSaysWhichNodeHasNotHeardIt`.
+Since cluster version 7 it waits for [the ranges](../rules-of-counters-in-the-ranges.md) instead.
+
+**Test.** `TestDeclarationInAnUpgradeNamesANodeThatHasNotHeardIt`.

@@ -12,16 +12,28 @@ import (
 //
 // A forced deletion does not lower a counter either. Its version keeps the number as its value, is never collected, and is copied
 // to backups. The next draw goes on from there, so it does not matter which records come back, how, or when.
+//
+// A recovery or a whole restore may lose draws, so their prefixes are held until an operator has moved them ahead: see pb.LostDraws.
 
 // Counters is the keys that a cluster has declared so. The zero value has none.
 type Counters struct {
 	prefixes [][]byte
-	// Forced lets a transaction lower and delete them.
+	lost     []*pb.LostDraws
+	// Forced lets a transaction lower and delete them, and draw from those that are held.
 	Forced bool
+	// Logged says that the cluster's ranges log their rules.
+	Logged bool
 }
 
 // CountersOf returns those of some settings, which may be nil.
-func CountersOf(s *pb.Settings) Counters { return Counters{prefixes: s.GetCounters()} }
+func CountersOf(s *pb.Settings) Counters {
+	return Counters{prefixes: s.GetCounters(), lost: s.GetLostDraws(), Logged: s.LogsCounters()}
+}
+
+// CountersBy returns those of the rules that a range has logged.
+func CountersBy(rules *pb.CounterRules) Counters {
+	return Counters{prefixes: rules.GetPrefixes(), lost: rules.GetLostDraws(), Logged: true}
+}
 
 // Any reports whether some key is a counter.
 func (c Counters) Any() bool { return len(c.prefixes) > 0 }
@@ -29,6 +41,11 @@ func (c Counters) Any() bool { return len(c.prefixes) > 0 }
 // Has reports whether a key is a counter.
 func (c Counters) Has(key []byte) bool {
 	return slices.ContainsFunc(c.prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
+}
+
+// Meet reports whether some key of a span is a counter.
+func (c Counters) Meet(s *pb.Span) bool {
+	return slices.ContainsFunc(c.prefixes, func(prefix []byte) bool { return Contains(s, prefix) || bytes.HasPrefix(s.GetStart(), prefix) })
 }
 
 // Spans returns the counters as a set.
@@ -129,26 +146,50 @@ func Drawn(exists bool, value []byte) (n int64, ok bool) {
 	return Number(exists || len(value) > 0, value)
 }
 
+// lostDraws returns whether a counter is held, and the number that it goes on from if it has no key.
+func (c Counters) lostDraws(key []byte) (held bool, floor int64) {
+	for _, lost := range c.lost {
+		if bytes.HasPrefix(key, lost.Prefix) {
+			held, floor = held || lost.Held, max(floor, lost.Floor)
+		}
+	}
+	return held, floor
+}
+
+// Unusual reports whether a write to a key that holds a version depends on more than its value, and on whether it is a counter.
+func (c Counters) Unusual(key []byte, v *pb.Version) bool {
+	held, floor := c.lostDraws(key)
+	return held || floor > 0 && !v.Exists || Remembers(v.Exists, v.Value)
+}
+
 // Write returns a write to a counter that holds a version, as it is to be carried out. Unless it is forced, it must raise the counter.
 // A put may also start a new one at 0, and an add of 0 brings a deleted one back.
 // A deleted one reads as absent, so whoever puts it, or adds under a condition that has read it, has counted from 0, and may not draw.
+// Under a prefix that has a floor, a counter that was never drawn counts as deleted at that number.
 // The refusal does not tell what the counter holds, since the writer may have no right to read it.
 func (c Counters) Write(w *pb.Write, held *pb.Version, conditions []*pb.Condition) (*pb.Write, error) {
+	onHold, floor := c.lostDraws(w.Key)
+	absence := "once it has been deleted"
+	if floor > 0 && !held.Exists && len(held.Value) == 0 && w.Kind != pb.Write_DELETE {
+		held, absence = &pb.Version{Value: NumberValue(floor)}, "as a recovery or a restore may have lost it"
+	}
 	was, wasNumber := Drawn(held.Exists, held.Value)
 	deleted := Remembers(held.Exists, held.Value)
 	switch n, isNumber := Number(true, w.Value); {
 	case c.Forced:
+	case onHold && w.Kind != pb.Write_DELETE:
+		return nil, pb.Errorf(pb.Code_FROZEN, "the counter %.200q refuses draws, %s", w.Key, WhyCountersAreHeld)
 	case w.Kind == pb.Write_DELETE && held.Exists:
 		return nil, refuseCounterWrite(w.Key, "it cannot be deleted")
 	case w.Kind == pb.Write_ADD && (w.Amount < 0 || w.Amount == 0 && !deleted):
 		return nil, refuseCounterWrite(w.Key, "an add to it must be above zero")
 	case w.Kind == pb.Write_ADD && w.Amount != 0 && deleted && slices.ContainsFunc(conditions, func(read *pb.Condition) bool { return Contains(OfCondition(read), w.Key) }):
-		return nil, refuseCounterWrite(w.Key, "once it has been deleted, an add of 0 must bring it back before a transaction both reads it and adds to it")
+		return nil, refuseCounterWrite(w.Key, absence+", an add of 0 must bring it back before a transaction both reads it and adds to it")
 	case w.Kind != pb.Write_PUT:
 	case !isNumber:
 		return nil, refuseCounterWrite(w.Key, "its value must be a whole number")
 	case deleted:
-		return nil, refuseCounterWrite(w.Key, "once it has been deleted, an add of 0 must bring it back before a put")
+		return nil, refuseCounterWrite(w.Key, absence+", an add of 0 must bring it back before a put")
 	case !wasNumber || n < was || n == was && held.Exists:
 		return nil, refuseCounterWrite(w.Key, "a put must raise it")
 	}
@@ -162,6 +203,20 @@ func (c Counters) Write(w *pb.Write, held *pb.Version, conditions []*pb.Conditio
 	default: // to an add, a deleted key holds 0
 		return &pb.Write{Kind: w.Kind, Key: w.Key, Amount: sum, Premises: w.Premises}, nil
 	}
+}
+
+// WhyCountersAreHeld ends a sentence that says which counters refuse draws.
+const WhyCountersAreHeld = "since a recovery or a restore may have lost some: an administrator must run `ebb counters --advance N`, " +
+	"with more than any counter can have issued, or `ebb ranges confirm counters` if no lost number is in use"
+
+// HeldCounters returns the prefixes that refuse draws.
+func HeldCounters(s *pb.Settings) (prefixes [][]byte) {
+	for _, lost := range s.GetLostDraws() {
+		if lost.Held {
+			prefixes = append(prefixes, lost.Prefix)
+		}
+	}
+	return prefixes
 }
 
 func refuseCounterWrite(key []byte, rule string) error {

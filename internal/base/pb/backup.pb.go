@@ -1633,6 +1633,8 @@ type RestoreSource struct {
 	// The new cluster's clock starts above it.
 	Clock   int64     `protobuf:"varint,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	Freezes []*Freeze `protobuf:"bytes,5,rep,name=freezes,proto3" json:"freezes,omitempty"`
+	// Only a recovery sets it.
+	Counters *CounterRules `protobuf:"bytes,3100,opt,name=counters,proto3" json:"counters,omitempty"`
 	// A random number for each try at the restore.
 	Attempt uint64 `protobuf:"fixed64,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// The keys to leave out.
@@ -1703,6 +1705,13 @@ func (x *RestoreSource) GetClock() int64 {
 func (x *RestoreSource) GetFreezes() []*Freeze {
 	if x != nil {
 		return x.Freezes
+	}
+	return nil
+}
+
+func (x *RestoreSource) GetCounters() *CounterRules {
+	if x != nil {
+		return x.Counters
 	}
 	return nil
 }
@@ -1810,7 +1819,7 @@ var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
 	"\n" +
-	"\fbackup.proto\x12\x06ebb.v1\x1a\x11backup_hold.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\n" +
+	"\fbackup.proto\x12\x06ebb.v1\x1a\x11backup_hold.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\x0ecounters.proto\x1a\n" +
 	"data.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\x11idempotency.proto\x1a\x0eversions.proto\".\n" +
 	"\bBackupID\x12\x12\n" +
@@ -1960,13 +1969,14 @@ const file_backup_proto_rawDesc = "" +
 	"\rreplicas_done\x18\x06 \x01(\x04R\freplicasDone\x12\x14\n" +
 	"\x05bytes\x18\a \x01(\x04R\x05bytes\x12\x18\n" +
 	"\atrouble\x18\b \x01(\tR\atrouble\x12\x18\n" +
-	"\aearlier\x18\t \x01(\bR\aearlier\"\xf6\x01\n" +
+	"\aearlier\x18\t \x01(\bR\aearlier\"\xa9\x02\n" +
 	"\rRestoreSource\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12 \n" +
 	"\x02id\x18\x02 \x01(\v2\x10.ebb.v1.BackupIDR\x02id\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x03R\x05clock\x12(\n" +
-	"\afreezes\x18\x05 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x18\n" +
+	"\afreezes\x18\x05 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x121\n" +
+	"\bcounters\x18\x9c\x18 \x01(\v2\x14.ebb.v1.CounterRulesR\bcounters\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\x06R\aattempt\x12%\n" +
 	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12 \n" +
 	"\x04gaps\x18\xf4\x03 \x03(\v2\v.ebb.v1.GapR\x04gapsB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
@@ -2018,7 +2028,8 @@ var file_backup_proto_goTypes = []any{
 	(*BackupHold)(nil),        // 29: ebb.v1.BackupHold
 	(*Init)(nil),              // 30: ebb.v1.Init
 	(*Freeze)(nil),            // 31: ebb.v1.Freeze
-	(*Gap)(nil),               // 32: ebb.v1.Gap
+	(*CounterRules)(nil),      // 32: ebb.v1.CounterRules
+	(*Gap)(nil),               // 33: ebb.v1.Gap
 }
 var file_backup_proto_depIdxs = []int32{
 	2,  // 0: ebb.v1.BackupCatalog.newest:type_name -> ebb.v1.BackupID
@@ -2053,16 +2064,17 @@ var file_backup_proto_depIdxs = []int32{
 	30, // 29: ebb.v1.Restore.init:type_name -> ebb.v1.Init
 	2,  // 30: ebb.v1.RestoreSource.id:type_name -> ebb.v1.BackupID
 	31, // 31: ebb.v1.RestoreSource.freezes:type_name -> ebb.v1.Freeze
-	25, // 32: ebb.v1.RestoreSource.erased:type_name -> ebb.v1.Span
-	32, // 33: ebb.v1.RestoreSource.gaps:type_name -> ebb.v1.Gap
-	0,  // 34: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
-	25, // 35: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
-	25, // 36: ebb.v1.BackupIndex.Entry.reach:type_name -> ebb.v1.Span
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	32, // 32: ebb.v1.RestoreSource.counters:type_name -> ebb.v1.CounterRules
+	25, // 33: ebb.v1.RestoreSource.erased:type_name -> ebb.v1.Span
+	33, // 34: ebb.v1.RestoreSource.gaps:type_name -> ebb.v1.Gap
+	0,  // 35: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
+	25, // 36: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
+	25, // 37: ebb.v1.BackupIndex.Entry.reach:type_name -> ebb.v1.Span
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -2073,6 +2085,7 @@ func file_backup_proto_init() {
 	file_backup_hold_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
+	file_counters_proto_init()
 	file_data_proto_init()
 	file_freeze_proto_init()
 	file_gaps_proto_init()

@@ -474,6 +474,8 @@ func (m *RestoreSource) decode(data []byte, borrow bool) error {
 			m.Clock = int64(d.varint())
 		case 5:
 			d.check(appendNew(&m.Freezes).decode(d.delimited(), borrow))
+		case 3100:
+			d.check(orNew(&m.Counters).decode(d.delimited(), borrow))
 		case 6:
 			m.Attempt = d.fixed64()
 		case 520:

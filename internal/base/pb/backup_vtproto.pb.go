@@ -523,6 +523,7 @@ func (m *RestoreSource) CloneVT() *RestoreSource {
 	r.Id = m.Id.CloneVT()
 	r.At = m.At
 	r.Clock = m.Clock
+	r.Counters = m.Counters.CloneVT()
 	r.Attempt = m.Attempt
 	if rhs := m.Freezes; rhs != nil {
 		tmpContainer := make([]*Freeze, len(rhs))
@@ -1976,6 +1977,20 @@ func (m *RestoreSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Counters != nil {
+		size, err := m.Counters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe2
+	}
 	if len(m.Erased) > 0 {
 		for iNdEx := len(m.Erased) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Erased[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2667,6 +2682,10 @@ func (m *RestoreSource) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Counters != nil {
+		l = m.Counters.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -152,6 +152,7 @@ const (
 	Problem_BACKUPS_UNCONFIRMED     Problem_Kind = 18
 	Problem_TIMEKEEPERS_UNAVAILABLE Problem_Kind = 130
 	Problem_BACKUP_LATE             Problem_Kind = 240
+	Problem_COUNTERS_HELD           Problem_Kind = 3100
 	Problem_CHECKS_UNCONFIRMED      Problem_Kind = 3900
 )
 
@@ -179,6 +180,7 @@ var (
 		18:   "BACKUPS_UNCONFIRMED",
 		130:  "TIMEKEEPERS_UNAVAILABLE",
 		240:  "BACKUP_LATE",
+		3100: "COUNTERS_HELD",
 		3900: "CHECKS_UNCONFIRMED",
 	}
 	Problem_Kind_value = map[string]int32{
@@ -203,6 +205,7 @@ var (
 		"BACKUPS_UNCONFIRMED":     18,
 		"TIMEKEEPERS_UNAVAILABLE": 130,
 		"BACKUP_LATE":             240,
+		"COUNTERS_HELD":           3100,
 		"CHECKS_UNCONFIRMED":      3900,
 	}
 )
@@ -360,6 +363,9 @@ type Settings struct {
 	// keys.CountersOf and keys.CountersAnswered. Since cluster version 6.
 	Counters   [][]byte `protobuf:"bytes,1100,rep,name=counters,proto3" json:"counters,omitempty"`
 	NoCounters bool     `protobuf:"varint,1101,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
+	// It rises with every change to counters or lost_draws, so that a range can tell the later of two copies. Since cluster version 7.
+	CountersRevision int64        `protobuf:"varint,3100,opt,name=counters_revision,json=countersRevision,proto3" json:"counters_revision,omitempty"`
+	LostDraws        []*LostDraws `protobuf:"bytes,3101,rep,name=lost_draws,json=lostDraws,proto3" json:"lost_draws,omitempty"`
 	// No node may join, so the one that there is needs no operator when it restarts. It is never cleared.
 	SingleNode bool `protobuf:"varint,140,opt,name=single_node,json=singleNode,proto3" json:"single_node,omitempty"`
 	// Writes up to this timestamp may be from before cluster version 3. Read it with Policy.OldHistoryUntil.
@@ -474,6 +480,20 @@ func (x *Settings) GetNoCounters() bool {
 		return x.NoCounters
 	}
 	return false
+}
+
+func (x *Settings) GetCountersRevision() int64 {
+	if x != nil {
+		return x.CountersRevision
+	}
+	return 0
+}
+
+func (x *Settings) GetLostDraws() []*LostDraws {
+	if x != nil {
+		return x.LostDraws
+	}
+	return nil
 }
 
 func (x *Settings) GetSingleNode() bool {
@@ -966,7 +986,9 @@ type Reach struct {
 	// It may both preview and make a rewind of these.
 	Rewind []*Span `protobuf:"bytes,2,rep,name=rewind,proto3" json:"rewind,omitempty"`
 	// It may read these, but not as of a time that it names.
-	PresentOnly   []*Span `protobuf:"bytes,3,rep,name=present_only,json=presentOnly,proto3" json:"present_only,omitempty"`
+	PresentOnly []*Span `protobuf:"bytes,3,rep,name=present_only,json=presentOnly,proto3" json:"present_only,omitempty"`
+	// The policy leaves out some prefixes of counters, in which it has no right.
+	OtherCounters bool `protobuf:"varint,3100,opt,name=other_counters,json=otherCounters,proto3" json:"other_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1020,6 +1042,13 @@ func (x *Reach) GetPresentOnly() []*Span {
 		return x.PresentOnly
 	}
 	return nil
+}
+
+func (x *Reach) GetOtherCounters() bool {
+	if x != nil {
+		return x.OtherCounters
+	}
+	return false
 }
 
 // Abandoned is how the meta range stores Policy.abandoned.
@@ -1598,11 +1627,14 @@ type Configure struct {
 	// The caller knows that always_leave then stands for all counters. Only clients of release 0.5.0 say so.
 	NamesCounters bool `protobuf:"varint,900,opt,name=names_counters,json=namesCounters,proto3" json:"names_counters,omitempty"`
 	// The same for Settings.counters, and that there are none. Those fields of settings are ignored.
-	Counters      [][]byte `protobuf:"bytes,1100,rep,name=counters,proto3" json:"counters,omitempty"`
-	StopCounting  [][]byte `protobuf:"bytes,1101,rep,name=stop_counting,json=stopCounting,proto3" json:"stop_counting,omitempty"`
-	NoCounters    bool     `protobuf:"varint,1102,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counters     [][]byte `protobuf:"bytes,1100,rep,name=counters,proto3" json:"counters,omitempty"`
+	StopCounting [][]byte `protobuf:"bytes,1101,rep,name=stop_counting,json=stopCounting,proto3" json:"stop_counting,omitempty"`
+	NoCounters   bool     `protobuf:"varint,1102,opt,name=no_counters,json=noCounters,proto3" json:"no_counters,omitempty"`
+	// These end the holds of Settings.lost_draws. The first raises their floors, and the second removes those too.
+	Advanced        *Advanced `protobuf:"bytes,3100,opt,name=advanced,proto3" json:"advanced,omitempty"`
+	ConfirmCounters bool      `protobuf:"varint,3101,opt,name=confirm_counters,json=confirmCounters,proto3" json:"confirm_counters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -1687,6 +1719,20 @@ func (x *Configure) GetStopCounting() [][]byte {
 func (x *Configure) GetNoCounters() bool {
 	if x != nil {
 		return x.NoCounters
+	}
+	return false
+}
+
+func (x *Configure) GetAdvanced() *Advanced {
+	if x != nil {
+		return x.Advanced
+	}
+	return nil
+}
+
+func (x *Configure) GetConfirmCounters() bool {
+	if x != nil {
+		return x.ConfirmCounters
 	}
 	return false
 }
@@ -2971,6 +3017,59 @@ func (x *Order) GetLeader() uint32 {
 	return 0
 }
 
+// LogCounters has the ranges of some spans log the rules of counters, unless they have later ones.
+type LogCounters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	Rules         *CounterRules          `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogCounters) Reset() {
+	*x = LogCounters{}
+	mi := &file_cluster_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogCounters) ProtoMessage() {}
+
+func (x *LogCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogCounters.ProtoReflect.Descriptor instead.
+func (*LogCounters) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *LogCounters) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+func (x *LogCounters) GetRules() *CounterRules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
 type Pinned_Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -2981,7 +3080,7 @@ type Pinned_Part struct {
 
 func (x *Pinned_Part) Reset() {
 	*x = Pinned_Part{}
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3092,7 @@ func (x *Pinned_Part) String() string {
 func (*Pinned_Part) ProtoMessage() {}
 
 func (x *Pinned_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[33]
+	mi := &file_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3132,7 @@ type NodeIDs_Run struct {
 
 func (x *NodeIDs_Run) Reset() {
 	*x = NodeIDs_Run{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3144,7 @@ func (x *NodeIDs_Run) String() string {
 func (*NodeIDs_Run) ProtoMessage() {}
 
 func (x *NodeIDs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3178,7 @@ var File_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\rcluster.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\n" +
+	"\rcluster.proto\x12\x06ebb.v1\x1a\vclock.proto\x1a\x0ecounters.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rindexes.proto\x1a\rrestart.proto\x1a\vusers.proto\"\xbc\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
@@ -3096,7 +3195,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\bDRAINING\x10\x01\x12\x13\n" +
 	"\x0fDECOMMISSIONING\x10\x02\x12\v\n" +
 	"\aREMOVED\x10\x03\x12\b\n" +
-	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xe8\x04\n" +
+	"\x04LOST\x10\x04J\x04\b\a\x10\b\"\xc9\x05\n" +
 	"\bSettings\x12\x1c\n" +
 	"\tretention\x18\x01 \x01(\x03R\tretention\x12\x1f\n" +
 	"\vrange_bytes\x18\x02 \x01(\x04R\n" +
@@ -3109,7 +3208,10 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0ecounters_named\x18\xda\x05 \x01(\bR\rcountersNamed\x12\x1b\n" +
 	"\bcounters\x18\xcc\b \x03(\fR\bcounters\x12 \n" +
 	"\vno_counters\x18\xcd\b \x01(\bR\n" +
-	"noCounters\x12 \n" +
+	"noCounters\x12,\n" +
+	"\x11counters_revision\x18\x9c\x18 \x01(\x03R\x10countersRevision\x121\n" +
+	"\n" +
+	"lost_draws\x18\x9d\x18 \x03(\v2\x11.ebb.v1.LostDrawsR\tlostDraws\x12 \n" +
 	"\vsingle_node\x18\x8c\x01 \x01(\bR\n" +
 	"singleNode\x120\n" +
 	"\x11old_history_until\x18\x8d\x01 \x01(\x03H\x00R\x0foldHistoryUntil\x88\x01\x01\x12\x1c\n" +
@@ -3159,11 +3261,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\n" +
 	"Unrestored\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x03R\x05after\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\x03R\x06before\"\x82\x01\n" +
+	"\x06before\x18\x02 \x01(\x03R\x06before\"\xaa\x01\n" +
 	"\x05Reach\x12\"\n" +
 	"\x05write\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05write\x12$\n" +
 	"\x06rewind\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x06rewind\x12/\n" +
-	"\fpresent_only\x18\x03 \x03(\v2\f.ebb.v1.SpanR\vpresentOnly\"/\n" +
+	"\fpresent_only\x18\x03 \x03(\v2\f.ebb.v1.SpanR\vpresentOnly\x12&\n" +
+	"\x0eother_counters\x18\x9c\x18 \x01(\bR\rotherCounters\"/\n" +
 	"\tAbandoned\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\x19\n" +
 	"\x05Hello\x12\x10\n" +
@@ -3211,7 +3314,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05packs\x18\xe9\x02 \x01(\bR\x05packs\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
-	"\x03Now\"\xb8\x02\n" +
+	"\x03Now\"\x93\x03\n" +
 	"\tConfigure\x12,\n" +
 	"\bsettings\x18\x01 \x01(\v2\x10.ebb.v1.SettingsR\bsettings\x12(\n" +
 	"\x10replaces_at_most\x18\x02 \x01(\x03R\x0ereplacesAtMost\x12\"\n" +
@@ -3221,7 +3324,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\bcounters\x18\xcc\b \x03(\fR\bcounters\x12$\n" +
 	"\rstop_counting\x18\xcd\b \x03(\fR\fstopCounting\x12 \n" +
 	"\vno_counters\x18\xce\b \x01(\bR\n" +
-	"noCounters\"}\n" +
+	"noCounters\x12-\n" +
+	"\badvanced\x18\x9c\x18 \x01(\v2\x10.ebb.v1.AdvancedR\badvanced\x12*\n" +
+	"\x10confirm_counters\x18\x9d\x18 \x01(\bR\x0fconfirmCounters\"}\n" +
 	"\x06PutPin\x12\x1d\n" +
 	"\x03pin\x18\x01 \x01(\v2\v.ebb.v1.PinR\x03pin\x12\x10\n" +
 	"\x03ttl\x18\x02 \x01(\x03R\x03ttl\x12\x17\n" +
@@ -3258,12 +3363,12 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"7\n" +
 	"\tRangeList\x12*\n" +
-	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xbb\x04\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\"\xcf\x04\n" +
 	"\aProblem\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.ebb.v1.Problem.KindR\x04kind\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x14\n" +
 	"\x05range\x18\x03 \x01(\x04R\x05range\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\"\xc1\x03\n" +
+	"\x04node\x18\x04 \x01(\rR\x04node\"\xd5\x03\n" +
 	"\x04Kind\x12\x15\n" +
 	"\x11RANGE_UNAVAILABLE\x10\x00\x12\r\n" +
 	"\tNODE_DOWN\x10\x01\x12\r\n" +
@@ -3287,7 +3392,8 @@ const file_cluster_proto_rawDesc = "" +
 	"\x0fUSERS_SUSPENDED\x10\x11\x12\x17\n" +
 	"\x13BACKUPS_UNCONFIRMED\x10\x12\x12\x1c\n" +
 	"\x17TIMEKEEPERS_UNAVAILABLE\x10\x82\x01\x12\x10\n" +
-	"\vBACKUP_LATE\x10\xf0\x01\x12\x17\n" +
+	"\vBACKUP_LATE\x10\xf0\x01\x12\x12\n" +
+	"\rCOUNTERS_HELD\x10\x9c\x18\x12\x17\n" +
 	"\x12CHECKS_UNCONFIRMED\x10\xbc\x1e\"\xca\a\n" +
 	"\n" +
 	"StoreState\x12\x1a\n" +
@@ -3366,7 +3472,10 @@ const file_cluster_proto_rawDesc = "" +
 	"generation\x12\x10\n" +
 	"\x03add\x18\x03 \x01(\rR\x03add\x12\x16\n" +
 	"\x06remove\x18\x04 \x01(\rR\x06remove\x12\x16\n" +
-	"\x06leader\x18\x05 \x01(\rR\x06leaderB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x06leader\x18\x05 \x01(\rR\x06leader\"]\n" +
+	"\vLogCounters\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12*\n" +
+	"\x05rules\x18\x02 \x01(\v2\x14.ebb.v1.CounterRulesR\x05rulesB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -3381,7 +3490,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),          // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),       // 1: ebb.v1.Lookup.Source
@@ -3419,70 +3528,78 @@ var file_cluster_proto_goTypes = []any{
 	(*Status)(nil),           // 33: ebb.v1.Status
 	(*GetNodeStatus)(nil),    // 34: ebb.v1.GetNodeStatus
 	(*Order)(nil),            // 35: ebb.v1.Order
-	(*Pinned_Part)(nil),      // 36: ebb.v1.Pinned.Part
-	(*NodeIDs_Run)(nil),      // 37: ebb.v1.NodeIDs.Run
-	(*SecondaryIndexes)(nil), // 38: ebb.v1.SecondaryIndexes
-	(*Span)(nil),             // 39: ebb.v1.Span
-	(*Doubt)(nil),            // 40: ebb.v1.Doubt
-	(*User)(nil),             // 41: ebb.v1.User
-	(*Route)(nil),            // 42: ebb.v1.Route
-	(*Waiting)(nil),          // 43: ebb.v1.Waiting
-	(*KeeperState)(nil),      // 44: ebb.v1.KeeperState
-	(*Epoch)(nil),            // 45: ebb.v1.Epoch
+	(*LogCounters)(nil),      // 36: ebb.v1.LogCounters
+	(*Pinned_Part)(nil),      // 37: ebb.v1.Pinned.Part
+	(*NodeIDs_Run)(nil),      // 38: ebb.v1.NodeIDs.Run
+	(*LostDraws)(nil),        // 39: ebb.v1.LostDraws
+	(*SecondaryIndexes)(nil), // 40: ebb.v1.SecondaryIndexes
+	(*Span)(nil),             // 41: ebb.v1.Span
+	(*Doubt)(nil),            // 42: ebb.v1.Doubt
+	(*User)(nil),             // 43: ebb.v1.User
+	(*Route)(nil),            // 44: ebb.v1.Route
+	(*Advanced)(nil),         // 45: ebb.v1.Advanced
+	(*Waiting)(nil),          // 46: ebb.v1.Waiting
+	(*KeeperState)(nil),      // 47: ebb.v1.KeeperState
+	(*Epoch)(nil),            // 48: ebb.v1.Epoch
+	(*CounterRules)(nil),     // 49: ebb.v1.CounterRules
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	38, // 1: ebb.v1.Settings.indexes:type_name -> ebb.v1.SecondaryIndexes
-	39, // 2: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	36, // 3: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
-	4,  // 4: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
-	6,  // 5: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	40, // 6: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
-	39, // 7: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
-	11, // 8: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
-	10, // 9: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
-	9,  // 10: ebb.v1.Policy.forgotten:type_name -> ebb.v1.NodeIDs
-	37, // 11: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
-	39, // 12: ebb.v1.Reach.write:type_name -> ebb.v1.Span
-	39, // 13: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
-	39, // 14: ebb.v1.Reach.present_only:type_name -> ebb.v1.Span
-	39, // 15: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
-	3,  // 16: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
-	5,  // 17: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	41, // 18: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
-	4,  // 19: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	39, // 20: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
-	1,  // 21: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	42, // 22: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	42, // 23: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 24: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 25: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	6,  // 26: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	22, // 27: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	39, // 28: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	39, // 29: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
-	22, // 30: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 31: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	42, // 32: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	39, // 33: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	27, // 34: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 35: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	30, // 36: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	43, // 37: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 38: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	31, // 39: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	44, // 40: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
-	5,  // 41: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	30, // 42: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	32, // 43: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 44: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	45, // 45: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
-	39, // 46: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	39, // 1: ebb.v1.Settings.lost_draws:type_name -> ebb.v1.LostDraws
+	40, // 2: ebb.v1.Settings.indexes:type_name -> ebb.v1.SecondaryIndexes
+	41, // 3: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	37, // 4: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	4,  // 5: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
+	6,  // 6: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
+	42, // 7: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	41, // 8: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
+	11, // 9: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
+	10, // 10: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
+	9,  // 11: ebb.v1.Policy.forgotten:type_name -> ebb.v1.NodeIDs
+	38, // 12: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
+	41, // 13: ebb.v1.Reach.write:type_name -> ebb.v1.Span
+	41, // 14: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
+	41, // 15: ebb.v1.Reach.present_only:type_name -> ebb.v1.Span
+	41, // 16: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	3,  // 17: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
+	5,  // 18: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
+	43, // 19: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
+	4,  // 20: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
+	41, // 21: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	1,  // 22: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
+	44, // 23: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	44, // 24: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 25: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 26: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	45, // 27: ebb.v1.Configure.advanced:type_name -> ebb.v1.Advanced
+	6,  // 28: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	22, // 29: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	41, // 30: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	41, // 31: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
+	22, // 32: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 33: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	44, // 34: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	41, // 35: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	27, // 36: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 37: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	30, // 38: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	46, // 39: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 40: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	31, // 41: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	47, // 42: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 43: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	30, // 44: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	32, // 45: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 46: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	48, // 47: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	41, // 48: ebb.v1.LogCounters.spans:type_name -> ebb.v1.Span
+	49, // 49: ebb.v1.LogCounters.rules:type_name -> ebb.v1.CounterRules
+	41, // 50: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3491,6 +3608,7 @@ func file_cluster_proto_init() {
 		return
 	}
 	file_clock_proto_init()
+	file_counters_proto_init()
 	file_data_proto_init()
 	file_epochs_proto_init()
 	file_indexes_proto_init()
@@ -3504,7 +3622,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

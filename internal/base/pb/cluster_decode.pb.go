@@ -58,6 +58,10 @@ func (m *Settings) decode(data []byte, borrow bool) error {
 			m.Counters = append(m.Counters, d.bytes())
 		case 1101:
 			m.NoCounters = d.varint() != 0
+		case 3100:
+			m.CountersRevision = int64(d.varint())
+		case 3101:
+			d.check(appendNew(&m.LostDraws).decode(d.delimited(), borrow))
 		case 140:
 			m.SingleNode = d.varint() != 0
 		case 141:
@@ -255,6 +259,8 @@ func (m *Reach) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Rewind).decode(d.delimited(), borrow))
 		case 3:
 			d.check(appendNew(&m.PresentOnly).decode(d.delimited(), borrow))
+		case 3100:
+			m.OtherCounters = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -452,6 +458,10 @@ func (m *Configure) decode(data []byte, borrow bool) error {
 			m.StopCounting = append(m.StopCounting, d.bytes())
 		case 1102:
 			m.NoCounters = d.varint() != 0
+		case 3100:
+			d.check(orNew(&m.Advanced).decode(d.delimited(), borrow))
+		case 3101:
+			m.ConfirmCounters = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -827,6 +837,23 @@ func (m *Order) decode(data []byte, borrow bool) error {
 			m.Remove = uint32(d.varint())
 		case 5:
 			m.Leader = uint32(d.varint())
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *LogCounters) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *LogCounters) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *LogCounters) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
+		case 2:
+			d.check(orNew(&m.Rules).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

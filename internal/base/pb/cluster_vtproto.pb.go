@@ -56,6 +56,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MendedHorizon = m.MendedHorizon
 	r.CountersNamed = m.CountersNamed
 	r.NoCounters = m.NoCounters
+	r.CountersRevision = m.CountersRevision
 	r.SingleNode = m.SingleNode
 	r.CopyRate = m.CopyRate
 	r.UsersUnconfirmed = m.UsersUnconfirmed
@@ -78,6 +79,13 @@ func (m *Settings) CloneVT() *Settings {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Counters = tmpContainer
+	}
+	if rhs := m.LostDraws; rhs != nil {
+		tmpContainer := make([]*LostDraws, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LostDraws = tmpContainer
 	}
 	if rhs := m.OldHistoryUntil; rhs != nil {
 		tmpVal := *rhs
@@ -303,6 +311,7 @@ func (m *Reach) CloneVT() *Reach {
 		return (*Reach)(nil)
 	}
 	r := new(Reach)
+	r.OtherCounters = m.OtherCounters
 	if rhs := m.Write; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -557,6 +566,8 @@ func (m *Configure) CloneVT() *Configure {
 	r.ReplacesAtMost = m.ReplacesAtMost
 	r.NamesCounters = m.NamesCounters
 	r.NoCounters = m.NoCounters
+	r.Advanced = m.Advanced.CloneVT()
+	r.ConfirmCounters = m.ConfirmCounters
 	if rhs := m.AlwaysLeave; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -973,6 +984,30 @@ func (m *Order) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *LogCounters) CloneVT() *LogCounters {
+	if m == nil {
+		return (*LogCounters)(nil)
+	}
+	r := new(LogCounters)
+	r.Rules = m.Rules.CloneVT()
+	if rhs := m.Spans; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Spans = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *LogCounters) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Node) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1089,6 +1124,31 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LostDraws) > 0 {
+		for iNdEx := len(m.LostDraws) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostDraws[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xc1
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if m.CountersRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountersRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Indexes != nil {
 		size, err := m.Indexes.MarshalToSizedBufferVT(dAtA[:i])
@@ -1786,6 +1846,20 @@ func (m *Reach) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OtherCounters {
+		i--
+		if m.OtherCounters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.PresentOnly) > 0 {
 		for iNdEx := len(m.PresentOnly) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PresentOnly[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2412,6 +2486,34 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmCounters {
+		i--
+		if m.ConfirmCounters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Advanced != nil {
+		size, err := m.Advanced.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.NoCounters {
 		i--
@@ -3661,6 +3763,61 @@ func (m *Order) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *LogCounters) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LogCounters) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LogCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Rules != nil {
+		size, err := m.Rules.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Spans) > 0 {
+		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Node) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3757,6 +3914,15 @@ func (m *Settings) SizeVT() (n int) {
 	if m.Indexes != nil {
 		l = m.Indexes.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CountersRevision != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.CountersRevision))
+	}
+	if len(m.LostDraws) > 0 {
+		for _, e := range m.LostDraws {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3986,6 +4152,9 @@ func (m *Reach) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OtherCounters {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4242,6 +4411,13 @@ func (m *Configure) SizeVT() (n int) {
 	}
 	if m.NoCounters {
 		n += 3
+	}
+	if m.Advanced != nil {
+		l = m.Advanced.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfirmCounters {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4699,6 +4875,26 @@ func (m *Order) SizeVT() (n int) {
 	}
 	if m.Leader != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Leader))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LogCounters) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Spans) > 0 {
+		for _, e := range m.Spans {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.Rules != nil {
+		l = m.Rules.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -25,3 +25,58 @@ func (m *LoweredNumber) decode(data []byte, borrow bool) error {
 	}
 	return d.err
 }
+
+func (m *LostDraws) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *LostDraws) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *LostDraws) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Prefix = d.bytes()
+		case 2:
+			m.Held = d.varint() != 0
+		case 3:
+			m.Floor = int64(d.varint())
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *CounterRules) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *CounterRules) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *CounterRules) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Revision = int64(d.varint())
+		case 2:
+			m.Prefixes = append(m.Prefixes, d.bytes())
+		case 3:
+			d.check(appendNew(&m.LostDraws).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *Advanced) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *Advanced) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *Advanced) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.By = int64(d.varint())
+		case 2:
+			m.Revision = int64(d.varint())
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}

@@ -153,9 +153,11 @@ func (x *Group) GetFollowsLow() uint64 {
 
 // Locked is what a key held when a group locked it. The value is left out unless some member may need it.
 type Locked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Version       *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version *Version               `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Its range takes it for a counter. Since cluster version 7.
+	Counter       bool `protobuf:"varint,3100,opt,name=counter,proto3" json:"counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,13 @@ func (x *Locked) GetVersion() *Version {
 		return x.Version
 	}
 	return nil
+}
+
+func (x *Locked) GetCounter() bool {
+	if x != nil {
+		return x.Counter
+	}
+	return false
 }
 
 type GroupResult struct {
@@ -416,10 +425,11 @@ const file_group_proto_rawDesc = "" +
 	"\bclearing\x18\x98\x02 \x01(\bR\bclearing\x12\"\n" +
 	"\ffollows_high\x18\x99\x02 \x01(\x06R\vfollowsHigh\x12 \n" +
 	"\vfollows_low\x18\x9a\x02 \x01(\x06R\n" +
-	"followsLow\"E\n" +
+	"followsLow\"`\n" +
 	"\x06Locked\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
-	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\"\xcf\x01\n" +
+	"\aversion\x18\x02 \x01(\v2\x0f.ebb.v1.VersionR\aversion\x12\x19\n" +
+	"\acounter\x18\x9c\x18 \x01(\bR\acounter\"\xcf\x01\n" +
 	"\vGroupResult\x12*\n" +
 	"\bleft_out\x18\x01 \x03(\v2\x0f.ebb.v1.LeftOutR\aleftOut\x12&\n" +
 	"\x06locked\x18\x02 \x03(\v2\x0e.ebb.v1.LockedR\x06locked\x12+\n" +

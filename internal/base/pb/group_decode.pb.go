@@ -46,6 +46,8 @@ func (m *Locked) decode(data []byte, borrow bool) error {
 			m.Key = d.bytes()
 		case 2:
 			d.check(orNew(&m.Version).decode(d.delimited(), borrow))
+		case 3100:
+			m.Counter = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

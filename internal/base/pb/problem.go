@@ -11,7 +11,8 @@ func (s *StoreState) Has(kind Problem_Kind) bool {
 func (k Problem_Kind) Harmless() bool {
 	switch k {
 	case Problem_CLOCK_OFFSET, Problem_COLLECTION_HELD, Problem_VERSION_HELD, Problem_DECOMMISSION_STUCK, Problem_FREEZE_UNFINISHED, Problem_FRAGILE,
-		Problem_CERTIFICATE_EXPIRING, Problem_RANGE_ABANDONED, Problem_BACKUP_LATE, Problem_BACKUPS_UNCONFIRMED, Problem_CHECKS_UNCONFIRMED:
+		Problem_CERTIFICATE_EXPIRING, Problem_RANGE_ABANDONED, Problem_BACKUP_LATE, Problem_BACKUPS_UNCONFIRMED, Problem_CHECKS_UNCONFIRMED,
+		Problem_COUNTERS_HELD:
 		return true
 	default:
 		return false

@@ -790,7 +790,9 @@ type RecoveryStepResult struct {
 	// The descriptors that removed its earlier replicas.
 	Tombstones []*Range `protobuf:"bytes,8,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The newest cluster version of the node's build.
-	Build         uint32 `protobuf:"varint,9,opt,name=build,proto3" json:"build,omitempty"`
+	Build uint32 `protobuf:"varint,9,opt,name=build,proto3" json:"build,omitempty"`
+	// The latest that any of its replicas has logged.
+	Counters      *CounterRules `protobuf:"bytes,3100,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -893,6 +895,13 @@ func (x *RecoveryStepResult) GetBuild() uint32 {
 		return x.Build
 	}
 	return 0
+}
+
+func (x *RecoveryStepResult) GetCounters() *CounterRules {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
 }
 
 // ReplicaState is what a recovery needs to know of one replica.
@@ -1047,6 +1056,7 @@ type Rebuild struct {
 	Parts         []*Rebuild_Part        `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
 	Freezes       []*Freeze              `protobuf:"bytes,2,rep,name=freezes,proto3" json:"freezes,omitempty"`
 	Backup        *RestoreSource         `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
+	Counters      *CounterRules          `protobuf:"bytes,3100,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1108,13 @@ func (x *Rebuild) GetFreezes() []*Freeze {
 func (x *Rebuild) GetBackup() *RestoreSource {
 	if x != nil {
 		return x.Backup
+	}
+	return nil
+}
+
+func (x *Rebuild) GetCounters() *CounterRules {
+	if x != nil {
+		return x.Counters
 	}
 	return nil
 }
@@ -1297,7 +1314,7 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\rcontrol.proto\x1a\n" +
+	"\x0erecovery.proto\x12\x06ebb.v1\x1a\fbackup.proto\x1a\rcontrol.proto\x1a\x0ecounters.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\"\x9b\x01\n" +
 	"\aRecover\x12\x12\n" +
@@ -1365,7 +1382,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\arebuild\x18\x05 \x01(\v2\x0f.ebb.v1.RebuildR\arebuild\x126\n" +
 	"\frebuild_meta\x18\x06 \x01(\v2\x13.ebb.v1.RebuildMetaR\vrebuildMeta\x12\x12\n" +
 	"\x04drop\x18\a \x03(\x04R\x04drop\x12\x14\n" +
-	"\x05build\x18\b \x01(\rR\x05build\"\xf0\x02\n" +
+	"\x05build\x18\b \x01(\rR\x05build\"\xa3\x03\n" +
 	"\x12RecoveryStepResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12\x16\n" +
 	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12 \n" +
@@ -1378,7 +1395,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\b \x03(\v2\r.ebb.v1.RangeR\n" +
 	"tombstones\x12\x14\n" +
-	"\x05build\x18\t \x01(\rR\x05build\"\xd2\x03\n" +
+	"\x05build\x18\t \x01(\rR\x05build\x121\n" +
+	"\bcounters\x18\x9c\x18 \x01(\v2\x14.ebb.v1.CounterRulesR\bcounters\"\xd2\x03\n" +
 	"\fReplicaState\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1393,11 +1411,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\afreezes\x18\n" +
 	" \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12\x1b\n" +
 	"\tlast_copy\x18\v \x01(\bR\blastCopy\x12*\n" +
-	"\x10unconfirmed_from\x18\x90\r \x01(\x03R\x0funconfirmedFrom\"\x83\x02\n" +
+	"\x10unconfirmed_from\x18\x90\r \x01(\x03R\x0funconfirmedFrom\"\xb6\x02\n" +
 	"\aRebuild\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.ebb.v1.Rebuild.PartR\x05parts\x12(\n" +
 	"\afreezes\x18\x02 \x03(\v2\x0e.ebb.v1.FreezeR\afreezes\x12-\n" +
-	"\x06backup\x18\x03 \x01(\v2\x15.ebb.v1.RestoreSourceR\x06backup\x1as\n" +
+	"\x06backup\x18\x03 \x01(\v2\x15.ebb.v1.RestoreSourceR\x06backup\x121\n" +
+	"\bcounters\x18\x9c\x18 \x01(\v2\x14.ebb.v1.CounterRulesR\bcounters\x1as\n" +
 	"\x04Part\x12#\n" +
 	"\x05range\x18\x01 \x01(\v2\r.ebb.v1.RangeR\x05range\x12*\n" +
 	"\x04from\x18\x02 \x01(\v2\x16.ebb.v1.RecoveredRangeR\x04from\x12\x1a\n" +
@@ -1453,9 +1472,10 @@ var file_recovery_proto_goTypes = []any{
 	(*Known)(nil),              // 17: ebb.v1.Known
 	(*Epoch)(nil),              // 18: ebb.v1.Epoch
 	(*Range)(nil),              // 19: ebb.v1.Range
-	(*RewindCommit)(nil),       // 20: ebb.v1.RewindCommit
-	(*Freeze)(nil),             // 21: ebb.v1.Freeze
-	(*RestoreSource)(nil),      // 22: ebb.v1.RestoreSource
+	(*CounterRules)(nil),       // 20: ebb.v1.CounterRules
+	(*RewindCommit)(nil),       // 21: ebb.v1.RewindCommit
+	(*Freeze)(nil),             // 22: ebb.v1.Freeze
+	(*RestoreSource)(nil),      // 23: ebb.v1.RestoreSource
 }
 var file_recovery_proto_depIdxs = []int32{
 	5,  // 0: ebb.v1.Recoveries.recoveries:type_name -> ebb.v1.Recovery
@@ -1473,29 +1493,31 @@ var file_recovery_proto_depIdxs = []int32{
 	17, // 12: ebb.v1.RecoveryStepResult.known:type_name -> ebb.v1.Known
 	18, // 13: ebb.v1.RecoveryStepResult.epoch:type_name -> ebb.v1.Epoch
 	19, // 14: ebb.v1.RecoveryStepResult.tombstones:type_name -> ebb.v1.Range
-	19, // 15: ebb.v1.ReplicaState.range:type_name -> ebb.v1.Range
-	7,  // 16: ebb.v1.ReplicaState.locked:type_name -> ebb.v1.LockedTransaction
-	20, // 17: ebb.v1.ReplicaState.fences:type_name -> ebb.v1.RewindCommit
-	20, // 18: ebb.v1.ReplicaState.commits:type_name -> ebb.v1.RewindCommit
-	14, // 19: ebb.v1.ReplicaState.gaps:type_name -> ebb.v1.Gap
-	21, // 20: ebb.v1.ReplicaState.freezes:type_name -> ebb.v1.Freeze
-	13, // 21: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
-	21, // 22: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
-	22, // 23: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
-	19, // 24: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
-	17, // 25: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
-	18, // 26: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
-	20, // 27: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
-	21, // 28: ebb.v1.RebuildMeta.freezes:type_name -> ebb.v1.Freeze
-	14, // 29: ebb.v1.RebuildMeta.gaps:type_name -> ebb.v1.Gap
-	5,  // 30: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
-	19, // 31: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
-	6,  // 32: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 15: ebb.v1.RecoveryStepResult.counters:type_name -> ebb.v1.CounterRules
+	19, // 16: ebb.v1.ReplicaState.range:type_name -> ebb.v1.Range
+	7,  // 17: ebb.v1.ReplicaState.locked:type_name -> ebb.v1.LockedTransaction
+	21, // 18: ebb.v1.ReplicaState.fences:type_name -> ebb.v1.RewindCommit
+	21, // 19: ebb.v1.ReplicaState.commits:type_name -> ebb.v1.RewindCommit
+	14, // 20: ebb.v1.ReplicaState.gaps:type_name -> ebb.v1.Gap
+	22, // 21: ebb.v1.ReplicaState.freezes:type_name -> ebb.v1.Freeze
+	13, // 22: ebb.v1.Rebuild.parts:type_name -> ebb.v1.Rebuild.Part
+	22, // 23: ebb.v1.Rebuild.freezes:type_name -> ebb.v1.Freeze
+	23, // 24: ebb.v1.Rebuild.backup:type_name -> ebb.v1.RestoreSource
+	20, // 25: ebb.v1.Rebuild.counters:type_name -> ebb.v1.CounterRules
+	19, // 26: ebb.v1.RebuildMeta.range:type_name -> ebb.v1.Range
+	17, // 27: ebb.v1.RebuildMeta.known:type_name -> ebb.v1.Known
+	18, // 28: ebb.v1.RebuildMeta.epoch:type_name -> ebb.v1.Epoch
+	21, // 29: ebb.v1.RebuildMeta.rewinds:type_name -> ebb.v1.RewindCommit
+	22, // 30: ebb.v1.RebuildMeta.freezes:type_name -> ebb.v1.Freeze
+	14, // 31: ebb.v1.RebuildMeta.gaps:type_name -> ebb.v1.Gap
+	5,  // 32: ebb.v1.RebuildMeta.recovery:type_name -> ebb.v1.Recovery
+	19, // 33: ebb.v1.Rebuild.Part.range:type_name -> ebb.v1.Range
+	6,  // 34: ebb.v1.Rebuild.Part.from:type_name -> ebb.v1.RecoveredRange
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1505,6 +1527,7 @@ func file_recovery_proto_init() {
 	}
 	file_backup_proto_init()
 	file_control_proto_init()
+	file_counters_proto_init()
 	file_data_proto_init()
 	file_epochs_proto_init()
 	file_freeze_proto_init()

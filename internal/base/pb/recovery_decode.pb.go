@@ -239,6 +239,8 @@ func (m *RecoveryStepResult) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Tombstones).decode(d.delimited(), borrow))
 		case 9:
 			m.Build = uint32(d.varint())
+		case 3100:
+			d.check(orNew(&m.Counters).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -297,6 +299,8 @@ func (m *Rebuild) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Freezes).decode(d.delimited(), borrow))
 		case 3:
 			d.check(orNew(&m.Backup).decode(d.delimited(), borrow))
+		case 3100:
+			d.check(orNew(&m.Counters).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -256,6 +256,7 @@ func (m *RecoveryStepResult) CloneVT() *RecoveryStepResult {
 	r.Known = m.Known.CloneVT()
 	r.Epoch = m.Epoch.CloneVT()
 	r.Build = m.Build
+	r.Counters = m.Counters.CloneVT()
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaState, len(rhs))
 		for k, v := range rhs {
@@ -365,6 +366,7 @@ func (m *Rebuild) CloneVT() *Rebuild {
 	}
 	r := new(Rebuild)
 	r.Backup = m.Backup.CloneVT()
+	r.Counters = m.Counters.CloneVT()
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Rebuild_Part, len(rhs))
 		for k, v := range rhs {
@@ -1190,6 +1192,20 @@ func (m *RecoveryStepResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Counters != nil {
+		size, err := m.Counters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.RulesAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesAt))
 		i--
@@ -1510,6 +1526,20 @@ func (m *Rebuild) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Counters != nil {
+		size, err := m.Counters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Backup != nil {
 		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
@@ -1993,6 +2023,10 @@ func (m *RecoveryStepResult) SizeVT() (n int) {
 	if m.RulesAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesAt))
 	}
+	if m.Counters != nil {
+		l = m.Counters.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2104,6 +2138,10 @@ func (m *Rebuild) SizeVT() (n int) {
 	if m.Backup != nil {
 		l = m.Backup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Counters != nil {
+		l = m.Counters.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -1122,6 +1122,7 @@ type Command struct {
 	Stage         *Stage         `protobuf:"bytes,30,opt,name=stage,proto3" json:"stage,omitempty"`
 	Mend          *Mend          `protobuf:"bytes,31,opt,name=mend,proto3" json:"mend,omitempty"`
 	Erasures      *RangeErasures `protobuf:"bytes,520,opt,name=erasures,proto3" json:"erasures,omitempty"`
+	Counters      *CounterRules  `protobuf:"bytes,3100,opt,name=counters,proto3" json:"counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1334,6 +1335,13 @@ func (x *Command) GetMend() *Mend {
 func (x *Command) GetErasures() *RangeErasures {
 	if x != nil {
 		return x.Erasures
+	}
+	return nil
+}
+
+func (x *Command) GetCounters() *CounterRules {
+	if x != nil {
+		return x.Counters
 	}
 	return nil
 }
@@ -1673,7 +1681,7 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\n" +
+	"\x11replication.proto\x12\x06ebb.v1\x1a\rcluster.proto\x1a\fcommit.proto\x1a\x0ecounters.proto\x1a\n" +
 	"data.proto\x1a\rerasure.proto\x1a\rkeepers.proto\x1a\ffreeze.proto\x1a\x11idempotency.proto\x1a\frepair.proto\"\x98\x04\n" +
 	"\x06Packet\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -1777,7 +1785,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\rR\x04type\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\bCommands\x12+\n" +
-	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xfb\x06\n" +
+	"\bcommands\x18\x01 \x03(\v2\x0f.ebb.v1.CommandR\bcommands\"\xae\a\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x03R\x05stamp\x12%\n" +
 	"\x06writes\x18\x02 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x10\n" +
@@ -1807,7 +1815,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x06freeze\x18\x14 \x01(\v2\x0e.ebb.v1.FreezeR\x06freeze\x12#\n" +
 	"\x05stage\x18\x1e \x01(\v2\r.ebb.v1.StageR\x05stage\x12 \n" +
 	"\x04mend\x18\x1f \x01(\v2\f.ebb.v1.MendR\x04mend\x122\n" +
-	"\berasures\x18\x88\x04 \x01(\v2\x15.ebb.v1.RangeErasuresR\berasures\"i\n" +
+	"\berasures\x18\x88\x04 \x01(\v2\x15.ebb.v1.RangeErasuresR\berasures\x121\n" +
+	"\bcounters\x18\x9c\x18 \x01(\v2\x14.ebb.v1.CounterRulesR\bcounters\"i\n" +
 	"\bDeletion\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12)\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x0f.ebb.v1.OutcomeR\aoutcome\x12\x12\n" +
@@ -1890,7 +1899,8 @@ var file_replication_proto_goTypes = []any{
 	(*Stage)(nil),          // 24: ebb.v1.Stage
 	(*Mend)(nil),           // 25: ebb.v1.Mend
 	(*RangeErasures)(nil),  // 26: ebb.v1.RangeErasures
-	(*Outcome)(nil),        // 27: ebb.v1.Outcome
+	(*CounterRules)(nil),   // 27: ebb.v1.CounterRules
+	(*Outcome)(nil),        // 28: ebb.v1.Outcome
 }
 var file_replication_proto_depIdxs = []int32{
 	3,  // 0: ebb.v1.Packet.heartbeat:type_name -> ebb.v1.Heartbeat
@@ -1918,17 +1928,18 @@ var file_replication_proto_depIdxs = []int32{
 	24, // 22: ebb.v1.Command.stage:type_name -> ebb.v1.Stage
 	25, // 23: ebb.v1.Command.mend:type_name -> ebb.v1.Mend
 	26, // 24: ebb.v1.Command.erasures:type_name -> ebb.v1.RangeErasures
-	20, // 25: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
-	27, // 26: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
-	17, // 27: ebb.v1.Applied.locks:type_name -> ebb.v1.Lock
-	19, // 28: ebb.v1.Applied.decisions:type_name -> ebb.v1.Decision
-	15, // 29: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
-	7,  // 30: ebb.v1.SnapshotChunk.backfill:type_name -> ebb.v1.RangeMessage
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	27, // 25: ebb.v1.Command.counters:type_name -> ebb.v1.CounterRules
+	20, // 26: ebb.v1.Deletion.id:type_name -> ebb.v1.LockID
+	28, // 27: ebb.v1.Deletion.outcome:type_name -> ebb.v1.Outcome
+	17, // 28: ebb.v1.Applied.locks:type_name -> ebb.v1.Lock
+	19, // 29: ebb.v1.Applied.decisions:type_name -> ebb.v1.Decision
+	15, // 30: ebb.v1.SnapshotChunk.range:type_name -> ebb.v1.Range
+	7,  // 31: ebb.v1.SnapshotChunk.backfill:type_name -> ebb.v1.RangeMessage
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1938,6 +1949,7 @@ func file_replication_proto_init() {
 	}
 	file_cluster_proto_init()
 	file_commit_proto_init()
+	file_counters_proto_init()
 	file_data_proto_init()
 	file_erasure_proto_init()
 	file_keepers_proto_init()

@@ -321,6 +321,8 @@ func (m *Command) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Mend).decode(d.delimited(), borrow))
 		case 520:
 			d.check(orNew(&m.Erasures).decode(d.delimited(), borrow))
+		case 3100:
+			d.check(orNew(&m.Counters).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

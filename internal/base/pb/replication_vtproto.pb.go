@@ -294,6 +294,7 @@ func (m *Command) CloneVT() *Command {
 	r.Stage = m.Stage.CloneVT()
 	r.Mend = m.Mend.CloneVT()
 	r.Erasures = m.Erasures.CloneVT()
+	r.Counters = m.Counters.CloneVT()
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
 		for k, v := range rhs {
@@ -1284,6 +1285,20 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Counters != nil {
+		size, err := m.Counters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.Erasures != nil {
 		size, err := m.Erasures.MarshalToSizedBufferVT(dAtA[:i])
@@ -2282,6 +2297,10 @@ func (m *Command) SizeVT() (n int) {
 	if m.Erasures != nil {
 		l = m.Erasures.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Counters != nil {
+		l = m.Counters.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

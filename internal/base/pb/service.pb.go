@@ -231,6 +231,7 @@ type Request struct {
 	//	*Request_ListRecoveries
 	//	*Request_RecoveryStep
 	//	*Request_ConfirmRecovery
+	//	*Request_LogCounters
 	Op            isRequest_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1358,6 +1359,15 @@ func (x *Request) GetConfirmRecovery() *ConfirmRecovery {
 	return nil
 }
 
+func (x *Request) GetLogCounters() *LogCounters {
+	if x != nil {
+		if x, ok := x.Op.(*Request_LogCounters); ok {
+			return x.LogCounters
+		}
+	}
+	return nil
+}
+
 type isRequest_Op interface {
 	isRequest_Op()
 }
@@ -1785,6 +1795,10 @@ type Request_ConfirmRecovery struct {
 	ConfirmRecovery *ConfirmRecovery `protobuf:"bytes,503,opt,name=confirm_recovery,json=confirmRecovery,proto3,oneof"`
 }
 
+type Request_LogCounters struct {
+	LogCounters *LogCounters `protobuf:"bytes,3100,opt,name=log_counters,json=logCounters,proto3,oneof"`
+}
+
 func (*Request_Get) isRequest_Op() {}
 
 func (*Request_Txn) isRequest_Op() {}
@@ -1994,6 +2008,8 @@ func (*Request_ListRecoveries) isRequest_Op() {}
 func (*Request_RecoveryStep) isRequest_Op() {}
 
 func (*Request_ConfirmRecovery) isRequest_Op() {}
+
+func (*Request_LogCounters) isRequest_Op() {}
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3376,7 +3392,7 @@ const file_service_proto_rawDesc = "" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\x91/\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\xcc/\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3532,7 +3548,8 @@ const file_service_proto_rawDesc = "" +
 	"\arecover\x18\xf4\x03 \x01(\v2\x0f.ebb.v1.RecoverH\x00R\arecover\x12B\n" +
 	"\x0flist_recoveries\x18\xf5\x03 \x01(\v2\x16.ebb.v1.ListRecoveriesH\x00R\x0elistRecoveries\x12<\n" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
-	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecoveryB\x04\n" +
+	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecovery\x129\n" +
+	"\flog_counters\x18\x9c\x18 \x01(\v2\x13.ebb.v1.LogCountersH\x00R\vlogCountersB\x04\n" +
 	"\x02opJ\x04\b]\x10^\"\x8e\x19\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -3764,58 +3781,59 @@ var file_service_proto_goTypes = []any{
 	(*ListRecoveries)(nil),        // 108: ebb.v1.ListRecoveries
 	(*RecoveryStep)(nil),          // 109: ebb.v1.RecoveryStep
 	(*ConfirmRecovery)(nil),       // 110: ebb.v1.ConfirmRecovery
-	(*Error)(nil),                 // 111: ebb.v1.Error
-	(*Permit)(nil),                // 112: ebb.v1.Permit
-	(*Span)(nil),                  // 113: ebb.v1.Span
-	(*GetResult)(nil),             // 114: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 115: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 116: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 117: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 118: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 119: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 120: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 121: ebb.v1.LookupResult
-	(*Policy)(nil),                // 122: ebb.v1.Policy
-	(*Pin)(nil),                   // 123: ebb.v1.Pin
-	(*Status)(nil),                // 124: ebb.v1.Status
-	(*NodeStatus)(nil),            // 125: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 126: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 127: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 128: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 129: ebb.v1.ControlResult
-	(*Job)(nil),                   // 130: ebb.v1.Job
-	(*JobList)(nil),               // 131: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 132: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 133: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 134: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 135: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 136: ebb.v1.SliceCount
-	(*CacheResult)(nil),           // 137: ebb.v1.CacheResult
-	(*StoredDraft)(nil),           // 138: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 139: ebb.v1.FixResult
-	(*UserList)(nil),              // 140: ebb.v1.UserList
-	(*User)(nil),                  // 141: ebb.v1.User
-	(*FreezeList)(nil),            // 142: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 143: ebb.v1.FeedList
-	(*CheckList)(nil),             // 144: ebb.v1.CheckList
-	(*IndexList)(nil),             // 145: ebb.v1.IndexList
-	(*BreakList)(nil),             // 146: ebb.v1.BreakList
-	(*ErasureList)(nil),           // 147: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 148: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 149: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 150: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 151: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 152: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 153: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 154: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 155: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 156: ebb.v1.LiveRestore
-	(*BackupParts)(nil),           // 157: ebb.v1.BackupParts
-	(*BackupFindings)(nil),        // 158: ebb.v1.BackupFindings
-	(*PurgedFiles)(nil),           // 159: ebb.v1.PurgedFiles
-	(*Recoveries)(nil),            // 160: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 161: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 162: ebb.v1.Written
+	(*LogCounters)(nil),           // 111: ebb.v1.LogCounters
+	(*Error)(nil),                 // 112: ebb.v1.Error
+	(*Permit)(nil),                // 113: ebb.v1.Permit
+	(*Span)(nil),                  // 114: ebb.v1.Span
+	(*GetResult)(nil),             // 115: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 116: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 117: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 118: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 119: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 120: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 121: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 122: ebb.v1.LookupResult
+	(*Policy)(nil),                // 123: ebb.v1.Policy
+	(*Pin)(nil),                   // 124: ebb.v1.Pin
+	(*Status)(nil),                // 125: ebb.v1.Status
+	(*NodeStatus)(nil),            // 126: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 127: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 128: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 129: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 130: ebb.v1.ControlResult
+	(*Job)(nil),                   // 131: ebb.v1.Job
+	(*JobList)(nil),               // 132: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 133: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 134: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 135: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 136: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 137: ebb.v1.SliceCount
+	(*CacheResult)(nil),           // 138: ebb.v1.CacheResult
+	(*StoredDraft)(nil),           // 139: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 140: ebb.v1.FixResult
+	(*UserList)(nil),              // 141: ebb.v1.UserList
+	(*User)(nil),                  // 142: ebb.v1.User
+	(*FreezeList)(nil),            // 143: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 144: ebb.v1.FeedList
+	(*CheckList)(nil),             // 145: ebb.v1.CheckList
+	(*IndexList)(nil),             // 146: ebb.v1.IndexList
+	(*BreakList)(nil),             // 147: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 148: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 149: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 150: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 151: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 152: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 153: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 154: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 155: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 156: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 157: ebb.v1.LiveRestore
+	(*BackupParts)(nil),           // 158: ebb.v1.BackupParts
+	(*BackupFindings)(nil),        // 159: ebb.v1.BackupFindings
+	(*PurgedFiles)(nil),           // 160: ebb.v1.PurgedFiles
+	(*Recoveries)(nil),            // 161: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 162: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 163: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3925,69 +3943,70 @@ var file_service_proto_depIdxs = []int32{
 	108, // 104: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
 	109, // 105: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
 	110, // 106: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	111, // 107: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	112, // 108: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	113, // 109: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	114, // 110: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	115, // 111: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	116, // 112: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	117, // 113: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	118, // 114: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	119, // 115: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 116: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	120, // 117: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	121, // 118: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	122, // 119: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	123, // 120: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	124, // 121: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	125, // 122: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	126, // 123: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	127, // 124: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	128, // 125: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	129, // 126: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	130, // 127: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	131, // 128: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	132, // 129: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	133, // 130: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	134, // 131: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	135, // 132: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	136, // 133: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	137, // 134: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
-	138, // 135: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	139, // 136: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	140, // 137: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	141, // 138: ebb.v1.Response.user:type_name -> ebb.v1.User
-	142, // 139: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	143, // 140: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	144, // 141: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
-	145, // 142: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
-	146, // 143: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
-	147, // 144: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	106, // 145: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	148, // 146: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	149, // 147: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	150, // 148: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	151, // 149: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	152, // 150: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	153, // 151: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	154, // 152: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	155, // 153: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	156, // 154: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	157, // 155: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
-	158, // 156: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
-	159, // 157: ebb.v1.Response.purged_files:type_name -> ebb.v1.PurgedFiles
-	160, // 158: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	161, // 159: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	162, // 160: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 161: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	116, // 162: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	113, // 163: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 164: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	165, // [165:165] is the sub-list for method output_type
-	165, // [165:165] is the sub-list for method input_type
-	165, // [165:165] is the sub-list for extension type_name
-	165, // [165:165] is the sub-list for extension extendee
-	0,   // [0:165] is the sub-list for field type_name
+	111, // 107: ebb.v1.Request.log_counters:type_name -> ebb.v1.LogCounters
+	112, // 108: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	113, // 109: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	114, // 110: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	115, // 111: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	116, // 112: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	117, // 113: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	118, // 114: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	119, // 115: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	120, // 116: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 117: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	121, // 118: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	122, // 119: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	123, // 120: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	124, // 121: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	125, // 122: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	126, // 123: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	127, // 124: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	128, // 125: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	129, // 126: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	130, // 127: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	131, // 128: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	132, // 129: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	133, // 130: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	134, // 131: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	135, // 132: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	136, // 133: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	137, // 134: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	138, // 135: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
+	139, // 136: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	140, // 137: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	141, // 138: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	142, // 139: ebb.v1.Response.user:type_name -> ebb.v1.User
+	143, // 140: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	144, // 141: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	145, // 142: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	146, // 143: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
+	147, // 144: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	148, // 145: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	106, // 146: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	149, // 147: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	150, // 148: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	151, // 149: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	152, // 150: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	153, // 151: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	154, // 152: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	155, // 153: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	156, // 154: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	157, // 155: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	158, // 156: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
+	159, // 157: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
+	160, // 158: ebb.v1.Response.purged_files:type_name -> ebb.v1.PurgedFiles
+	161, // 159: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	162, // 160: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	163, // 161: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 162: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	117, // 163: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	114, // 164: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 165: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	166, // [166:166] is the sub-list for method output_type
+	166, // [166:166] is the sub-list for method input_type
+	166, // [166:166] is the sub-list for extension type_name
+	166, // [166:166] is the sub-list for extension extendee
+	0,   // [0:166] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -4130,6 +4149,7 @@ func file_service_proto_init() {
 		(*Request_ListRecoveries)(nil),
 		(*Request_RecoveryStep)(nil),
 		(*Request_ConfirmRecovery)(nil),
+		(*Request_LogCounters)(nil),
 	}
 	file_service_proto_msgTypes[2].OneofWrappers = []any{
 		(*Response_Get)(nil),

@@ -803,6 +803,13 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.ConfirmRecovery).decode(d.delimited(), borrow))
+		case 3100:
+			v, ok := m.Op.(*Request_LogCounters)
+			if !ok {
+				v = new(Request_LogCounters)
+				m.Op = v
+			}
+			d.check(orNew(&v.LogCounters).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -1025,6 +1025,15 @@ func (m *Request_ConfirmRecovery) CloneVT() isRequest_Op {
 	return r
 }
 
+func (m *Request_LogCounters) CloneVT() isRequest_Op {
+	if m == nil {
+		return (*Request_LogCounters)(nil)
+	}
+	r := new(Request_LogCounters)
+	r.LogCounters = m.LogCounters.CloneVT()
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -4132,6 +4141,29 @@ func (m *Request_CheckDraft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_LogCounters) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_LogCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.LogCounters != nil {
+		size, err := m.LogCounters.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc1
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7078,6 +7110,18 @@ func (m *Request_CheckDraft) SizeVT() (n int) {
 	_ = l
 	if m.CheckDraft != nil {
 		l = m.CheckDraft.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_LogCounters) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LogCounters != nil {
+		l = m.LogCounters.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

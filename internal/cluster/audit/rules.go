@@ -91,7 +91,8 @@ func init() {
 	logChange[pb.Request_DropUser]((*pb.Request).GetDropUser, named[*pb.DropUser]("user remove"))
 	logChange[pb.Request_Configure]((*pb.Request).GetConfigure, func(c *pb.Configure) change {
 		return inRecords("settings", settings(c.GetSettings()), list("always leave", c.GetAlwaysLeave(), quote), list("stop leaving", c.GetStopLeaving(), quote),
-			list("counters", c.GetCounters(), quote), list("stop counting", c.GetStopCounting(), quote), when(c.GetNoCounters(), "no counters"))
+			list("counters", c.GetCounters(), quote), list("stop counting", c.GetStopCounting(), quote), when(c.GetNoCounters(), "no counters"),
+			when(c.GetConfirmCounters(), "confirm counters"), when(c.GetAdvanced() != nil, fmt.Sprint("counters advanced by ", c.GetAdvanced().GetBy())))
 	})
 	logChange[pb.Request_SetBackup]((*pb.Request).GetSetBackup, func(b *pb.SetBackup) change {
 		return inRecords("backup "+lower(b.GetAction()), place(b.GetUrl()), when(b.GetFull(), "full"),

@@ -45,7 +45,7 @@ func TestDetailsHoldNoSecret(t *testing.T) {
 
 // settings names the fields that it shows, so a new one could be changed unseen.
 func TestEverySettingIsShown(t *testing.T) {
-	notConfigured := []string{"version", "mended_at", "mended_horizon", "old_history_until", "always_leave", "counters_named", "counters", "no_counters", "users_unconfirmed", "untraced_until", "indexes"}
+	notConfigured := []string{"version", "mended_at", "mended_horizon", "old_history_until", "always_leave", "counters_named", "counters", "no_counters", "users_unconfirmed", "untraced_until", "indexes", "counters_revision", "lost_draws"}
 	shown := []string{"retention", "range_bytes", "repair_after", "single_node", "copy_rate"}
 	fields := new(pb.Settings).ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {

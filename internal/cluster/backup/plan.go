@@ -123,6 +123,10 @@ func (d Destination) planFrom(ctx context.Context, found contents, newest *pb.Ba
 	// With the latest records, a revocation may have been lost.
 	lostLater = lostLater && slices.ContainsFunc(newer, meta.IsUser)
 	p.UsersAt, p.Settings.UsersUnconfirmed = latest.RecordsAt, latest.Settings.UsersUnconfirmed || lostLater
+	// The counters that were declared later have been drawn from later, too. A restore holds only those that it declares.
+	if all, err := keys.ChangePrefixes(p.Settings.Counters, latest.Settings.Counters, nil, keys.CounterPrefixes); err == nil && len(all) > 0 {
+		p.Settings.Counters, p.Settings.NoCounters = all, false
+	}
 	return p, d.inherit(ctx, p, m, latest, newer)
 }
 

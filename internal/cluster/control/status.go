@@ -97,6 +97,9 @@ func (p *picture) diagnose(now time.Duration, f Facts) *diagnosis {
 	if f.Policy.GetSettings().GetUsersUnconfirmed() {
 		d.addf(pb.Problem_USERS_SUSPENDED, 0, 0, "only root's token works, since a recovery or a restore may have lost a revocation; check `ebb users`, and run `ebb ranges confirm users`")
 	}
+	for _, prefix := range keys.HeldCounters(f.Policy.GetSettings()) {
+		d.addf(pb.Problem_COUNTERS_HELD, 0, 0, "the counters under %q refuse draws, %s", prefix, keys.WhyCountersAreHeld)
+	}
 	d.markHeirsBehind()
 	d.standIns(f.Nodes)
 	d.stores()

@@ -1,11 +1,35 @@
 package meta
 
 import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// changeCounters applies that part of a request to settings.
+// configureCounters applies all that a request says of counters to settings.
+func configureCounters(settings *pb.Settings, req *pb.Configure, now int64) error {
+	before := settings.CounterRules().CloneVT()
+	if err := cmp.Or(releaseCounters(settings, req), changeCounters(settings, req)); err != nil {
+		return err
+	}
+	counters := keys.CountersOf(settings)
+	settings.LostDraws = slices.DeleteFunc(slices.Clone(settings.LostDraws), func(lost *pb.LostDraws) bool { return !counters.Meet(keys.Prefix(lost.Prefix)) })
+	if !proto.Equal(before, settings.CounterRules()) {
+		reviseCounters(settings, now)
+	}
+	return nil
+}
+
+// reviseCounters goes by the time, so that a recovery which loses a revision does not use its number again.
+func reviseCounters(settings *pb.Settings, now int64) {
+	settings.CountersRevision = max(settings.CountersRevision+1, now)
+}
+
+// changeCounters applies a declaration to settings.
 func changeCounters(settings *pb.Settings, req *pb.Configure) (err error) {
 	if len(req.GetCounters())+len(req.GetStopCounting()) == 0 && !req.GetNoCounters() {
 		return nil

@@ -146,7 +146,7 @@ func (db *DB) Configure(ctx context.Context, req *pb.Configure) error {
 			}
 		}
 		settings := overlay(change, w.settings)
-		if err := cmp.Or(changeAlwaysLeave(settings, req), changeCounters(settings, req)); err != nil {
+		if err := cmp.Or(changeAlwaysLeave(settings, req), configureCounters(settings, req, w.now)); err != nil {
 			return err
 		}
 		tx.PutMessage(settingsKey, settings)
@@ -165,7 +165,8 @@ func WithDefaults(settings *pb.Settings) *pb.Settings {
 		Version: settings.GetVersion(), MendedAt: settings.GetMendedAt(), MendedHorizon: settings.GetMendedHorizon(),
 		UntracedUntil:    settings.GetUntracedUntil(),
 		UsersUnconfirmed: settings.GetUsersUnconfirmed(), Counters: settings.GetCounters(), NoCounters: settings.GetNoCounters(),
-		Indexes: settings.GetIndexes(),
+		Indexes:          settings.GetIndexes(),
+		CountersRevision: settings.GetCountersRevision(), LostDraws: settings.GetLostDraws(),
 	})
 }
 
@@ -188,6 +189,8 @@ func overlay(top, base *pb.Settings) *pb.Settings {
 
 		UsersUnconfirmed: base.UsersUnconfirmed,
 		UntracedUntil:    base.UntracedUntil,
+		CountersRevision: base.CountersRevision,
+		LostDraws:        base.LostDraws,
 	}
 }
 

@@ -56,10 +56,8 @@ func (m *member) publish(ctx context.Context, err error) error {
 
 func configure(ctx context.Context, m *member, req *pb.Request) (*pb.Response, error) {
 	err := m.records.For(req.Call).Configure(ctx, req.GetConfigure())
-	if err == nil && len(req.GetConfigure().GetCounters()) > 0 { // a node that has not heard of them lets a write lower them
-		err = putInForce(ctx, m, &pb.Control_Publish{KeepsRights: true, Everywhere: true})
-	} else {
-		err = m.publish(ctx, err)
+	if err = m.publish(ctx, err); err == nil {
+		err = enforceCounters(ctx, m, req.GetConfigure())
 	}
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
@@ -186,6 +187,9 @@ func (r *restore) loadAll(ctx context.Context, n *Node, plan *pb.Bootstrap) erro
 	}
 	if old := r.plan.Settings.Version; plan.Settings.Version < old {
 		return pb.Errorf(pb.Code_INVALID, "the backup is of cluster version %d, and some of these nodes run a build that lacks it", old)
+	}
+	if meta.HoldCounters(plan.Settings, []*pb.Span{keys.All()}, r.plan.Source.At) && !pb.GateCounterRules.OpenAt(plan.Settings.Version) {
+		return pb.Errorf(pb.Code_INVALID, "the backup has counters, and some of these nodes run a build that would issue their lost numbers again")
 	}
 	plan.Restore = r.plan.Source
 	shares, said := sharesOf(plan, pb.Bootstrap_LOAD), make([]*pb.RestoreProgress, len(plan.Nodes))

@@ -18,7 +18,7 @@ const awaitWidth = 32
 
 // carryOut does what a plan calls for. The run holds every node's ticket.
 func (r *run) carryOut(p *plan) (*pb.Recovery, error) {
-	for _, step := range []func(*plan) error{r.recoverMeta, r.recoverRanges, r.dropRemnants} {
+	for _, step := range []func(*plan) error{r.recoverMeta, r.holdCounters, r.recoverRanges, r.dropRemnants} {
 		if err := step(p); err != nil {
 			return nil, err
 		}
@@ -143,7 +143,7 @@ func (r *run) recoverRanges(p *plan) error {
 		steps := map[uint32]*pb.RecoveryStep{}
 		for _, part := range p.parts {
 			if node := part.Range.Members[0].Node; part.From.Source == source {
-				steps[node] = cmp.Or(steps[node], &pb.RecoveryStep{Rebuild: &pb.Rebuild{Freezes: freezes}})
+				steps[node] = cmp.Or(steps[node], &pb.RecoveryStep{Rebuild: &pb.Rebuild{Freezes: freezes, Counters: p.counters}})
 				if steps[node].Rebuild.Parts = append(steps[node].Rebuild.Parts, part); source == pb.RecoveredRange_BACKUP {
 					steps[node].Rebuild.Backup = r.backup.Source
 				}

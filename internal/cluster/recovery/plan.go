@@ -28,6 +28,8 @@ type plan struct {
 	// remnants are the replicas that will never serve again, of users' ranges.
 	remnants []held
 	stranded []*pb.LockedTransaction
+	// counters are the rules that the new ranges start with, or nil.
+	counters *pb.CounterRules
 	// placed counts the new replicas of each node.
 	placed map[uint32]int
 }

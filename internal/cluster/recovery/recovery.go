@@ -6,6 +6,7 @@
 //	claim     Each node stores that the lost nodes are lost, so it never hears them again, and issues a ticket.
 //	look      Again, with the tickets. The dead ranges can no longer change.
 //	meta      If the meta range is dead, rebuild it.
+//	hold      Have the counters that may have lost draws refuse more.
 //	record    Write the gaps to the meta range: the keys and times that may lack writes.
 //	rebuild   For each dead range, one node makes the first replica of a new one, from a survivor, a backup or nothing.
 //	finish    Destroy the other survivors, and wait for the new ranges to elect leaders.

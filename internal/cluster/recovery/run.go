@@ -102,7 +102,9 @@ func (r *run) try() (*pb.Recovery, error) {
 			return nil, nil
 		}
 	}
-	if r.req.Preview {
+	if err := r.checkCounters(first); err != nil {
+		return nil, err
+	} else if r.req.Preview {
 		return r.preview(first)
 	}
 	if err := r.claim(first); err != nil {

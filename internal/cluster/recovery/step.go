@@ -109,11 +109,11 @@ func (s *Service) rebuild(ctx context.Context, r *pb.Rebuild) error {
 	s.Logger.Warn("rebuilding ranges that have lost their majority", "ranges", len(r.Parts), "from", from.Source.String())
 	switch s.Clock.Forward(from.Gap.Until); from.Source {
 	case pb.RecoveredRange_SURVIVOR:
-		return s.Store.RebuildFromSurvivors(r.Parts, r.Freezes)
+		return s.Store.RebuildFromSurvivors(r)
 	case pb.RecoveredRange_BACKUP:
 		return errors.Join(s.loadBackup(ctx, r), s.Scratch.FS.RemoveAll(s.Scratch.Dir))
 	default:
-		return s.Store.RebuildEmpty(r.Parts, r.Freezes)
+		return s.Store.RebuildEmpty(r)
 	}
 }
 
@@ -127,7 +127,7 @@ func (s *Service) loadBackup(ctx context.Context, r *pb.Rebuild) error {
 	for _, p := range r.Parts {
 		ranges, r.Backup.Gaps = append(ranges, p.Range), append(r.Backup.Gaps, p.From.Gap)
 	}
-	r.Backup.Freezes = r.Freezes
+	r.Backup.Freezes, r.Backup.Counters = r.Freezes, r.Counters
 	// A copy of a backup, or one that the cluster has forgotten, has not heard of every erasure.
 	r.Backup.Erased = keys.Union(r.Backup.Erased, keys.OfErasures(s.Node.Known().Erased.GetEntries()))
 	if err := (&backup.Loader{From: from, Source: r.Backup}).Load(ctx, s.Scratch, ranges); err != nil {

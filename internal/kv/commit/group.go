@@ -160,17 +160,21 @@ func writtenBy(members []*pb.Txn) []*pb.Span {
 
 // readPart adds what a member's part depends on to the result, or returns why the member must be left out.
 // A lock has its writes as they were asked for, which will not do for those that delete a counter or bring one back.
+// Nor need the home know which counters are held here.
 func (p *Participant) readPart(t *pb.Txn, result *pb.GroupResult) *pb.LeftOut {
 	if err := p.replica.CheckWrite(t, t.Then, t.Otherwise); err != nil {
 		return &pb.LeftOut{Error: pb.AsError(err)}
 	}
-	for key, needsValue := range keys.ReadBy(t, p.replica.Counters(t)) {
+	counters := p.replica.Counters(t)
+	for key, needsValue := range keys.ReadBy(t, counters) {
 		seen := p.see(key)
-		if seen == nil || needsValue && len(seen.Value) > maxLockedValue || t.Force || keys.Remembers(seen.Exists, seen.Value) {
+		if seen == nil || needsValue && len(seen.Value) > maxLockedValue || t.Force || counters.Unusual(key, &seen.Version) {
 			return &pb.LeftOut{}
 		}
 		if !seen.told {
-			seen.told, result.Locked = true, append(result.Locked, seen.locked(key))
+			locked := seen.locked(key)
+			locked.Counter = counters.Logged && counters.Has(key)
+			seen.told, result.Locked = true, append(result.Locked, locked)
 		}
 	}
 	return nil
@@ -186,8 +190,13 @@ func (p *Participant) CommitGroup(q *concurrency.Guard, c *pb.Commit) (answered 
 	if err := p.checkUndecided(c, p.stripe.Clock.Now()); err != nil {
 		return p.fail(q, err)
 	}
+	counters := p.replica.Counters(nil)
 	for _, locked := range g.Locked {
-		s.note(locked.Key, locked.Version.GetAt(), locked.Version.GetExists(), locked.Version.GetValue())
+		seen := s.note(locked.Key, locked.Version.GetAt(), locked.Version.GetExists(), locked.Version.GetValue())
+		// This range need not have the rules of another's counters, and its node's may be old.
+		if locked.Counter && !counters.Has(locked.Key) || counters.Unusual(locked.Key, &seen.Version) {
+			s.unjudged = append(s.unjudged, locked.Key)
+		}
 	}
 	outcome, judged := &pb.Outcome{Members: newMessages[pb.Outcome](len(g.Members))}, false
 	result := &pb.GroupResult{Results: newMessages[pb.TxnResult](len(g.Members)), Heat: p.stripe.heat.ofGroup(g)}
@@ -221,6 +230,9 @@ func (p *Participant) CommitGroup(q *concurrency.Guard, c *pb.Commit) (answered 
 // It fills in result and outcome, or returns why the member is left out.
 func (p *Participant) commitMember(m *concurrency.Guard, t *pb.Txn, result *pb.TxnResult, outcome *pb.Outcome) *pb.LeftOut {
 	span, s := m.Group().Span, &p.stripe.group
+	if slices.ContainsFunc(s.unjudged, func(key []byte) bool { return keys.WritesKey(t.Then, key) || keys.WritesKey(t.Otherwise, key) }) {
+		return &pb.LeftOut{}
+	}
 	e := eval.Evaluator{Counters: p.replica.Counters(t), Newest: func(key []byte) (*pb.Version, error) {
 		if s.seen[string(key)] != nil || keys.Contains(span, key) && p.see(key) != nil {
 			return &s.seen[string(key)].Version, nil

@@ -15,6 +15,8 @@ type groupScratch struct {
 	seen map[string]*seenKey
 	// keys are those that a prepare is to lock.
 	keys [][]byte
+	// unjudged are counters of other ranges that the home would judge by other rules than theirs.
+	unjudged [][]byte
 
 	// member stands in for one member, and probe for one of its keys.
 	member, probe concurrency.Guard
@@ -28,7 +30,7 @@ type seenKey struct {
 	told bool
 }
 
-func (s *groupScratch) reset() { s.seen, s.keys = nil, nil }
+func (s *groupScratch) reset() { s.seen, s.keys, s.unjudged = nil, nil, nil }
 
 func (s *groupScratch) note(key []byte, at int64, exists bool, value []byte) *seenKey {
 	if s.seen == nil {

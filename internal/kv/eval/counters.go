@@ -7,18 +7,6 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
-// Only a leader judges writes to counters, as it evaluates them, and it goes by the settings that its node last heard.
-// Nothing of that is logged, so replicas need not agree on when a declaration begins.
-
-// CountersFor returns the counters as they bind a transaction.
-func CountersFor(t *pb.Txn, rg *pb.Range, policy *pb.Policy) (c keys.Counters) {
-	if rg.Id != pb.MetaRange {
-		c = keys.CountersOf(policy.GetSettings())
-	}
-	c.Forced = t.GetForce()
-	return c
-}
-
 // judgeCounters returns a branch with its writes to counters as keys.Counters.Write has them, or refuses it.
 func (e *Evaluator) judgeCounters(writes []*pb.Write, conditions []*pb.Condition) ([]*pb.Write, error) {
 	judged := writes

@@ -158,7 +158,7 @@ func (e *Evaluator) effect(writes []*pb.Write, conditions []*pb.Condition) (Effe
 			f, err = e.expand(f.Writes)
 		}
 	}
-	if pb.Is(err, pb.Code_INVALID) || pb.Is(err, pb.Code_LIMIT) {
+	if pb.Is(err, pb.Code_INVALID) || pb.Is(err, pb.Code_LIMIT) || pb.Is(err, pb.Code_FROZEN) {
 		return Effect{Err: pb.AsError(err)}, nil
 	}
 	return f, err

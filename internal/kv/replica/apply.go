@@ -96,6 +96,8 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 		r.freezes.apply(r.records(), c.Freeze, r.applied.Stamp)
 	case c.Erasures != nil:
 		r.Eraser.applyErasures(c.Erasures)
+	case c.Counters != nil:
+		r.counters.take(r.records(), c.Counters)
 	case c.ForwardKeys:
 		r.applied.ForwardsKeys = true
 	case c.Threshold != 0:

@@ -26,13 +26,14 @@ func TestEveryKindOfRecordIsSplitOnDiskAsInMemory(t *testing.T) {
 		r.commits.set(r.records(), append(r.commits, &pb.RewindCommit{Job: id}))
 		r.freezes.add(r.records(), &pb.Freeze{Added: int64(id), Spans: spans, Expires: never})
 		r.pinned.set(r.records(), append(r.pinned, &pb.Pinned_Part{Span: spans[0], Threshold: int64(id)}))
+		r.counters.take(r.records(), &pb.CounterRules{Revision: int64(id)})
 	}
 	h.splitAt("m")
 	h.Fatal(h.env.Batch.Commit())
 	stored, err := h.engine.Records()
 	h.Fatal(err)
 	show := func(s *state) string {
-		return fmt.Sprint(s.lockTable().All(), s.decisions.table.All(), s.markers, s.staged, s.fixes, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits)
+		return fmt.Sprint(s.lockTable().All(), s.decisions.table.All(), s.markers, s.staged, s.fixes, s.freezes, s.pinned, s.erasures.hidden, s.erasures.deleted, s.gaps, s.commits, s.counters.rules)
 	}
 	for i, half := range h.replicas {
 		records := stored[half.desc.Id]

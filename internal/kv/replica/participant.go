@@ -97,7 +97,7 @@ func (p participating) Fetch(g *concurrency.Guard, missing [][]byte) (ok, answer
 }
 
 func (p participating) Counters(t *pb.Txn) keys.Counters {
-	return eval.CountersFor(t, p.desc, p.env.Window.Policy)
+	return p.countersFor(t)
 }
 
 func (p participating) FitLock(g *concurrency.Guard, l *pb.Lock, v eval.Verdict) error {

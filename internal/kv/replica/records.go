@@ -30,6 +30,7 @@ var recordKinds = []recordKind{
 	kindOf(fixKey, func(s *state) *fixSet { return &s.fixes }),
 	kindOf(freezeKey, func(s *state) *freezeSet { return &s.freezes }),
 	kindOf(erasureKey, func(s *state) *erasureSet { return &s.erasures }),
+	kindOf(countersKey, func(s *state) *counterRecord { return &s.counters }),
 	kindOf(decisionKey, func(s *state) *decisionRecords { return &s.decisions }),
 }
 

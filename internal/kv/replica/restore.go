@@ -19,11 +19,14 @@ func BootstrapRestored(b *mvcc.Batch, desc *pb.Range, data *mvcc.Restorer, t mvc
 	s.setRange(b, desc)
 	s.pinned.set(s.writer(b), t.Pinned)
 	s.erasures.set(s.writer(b), from.Erased, from.Erased)
-	s.inherit(b, from.Freezes, from.Gaps)
+	s.inherit(b, from.Freezes, from.Counters, from.Gaps)
 }
 
 // inherit completes the records of a range that is born with data.
-func (s *state) inherit(b *mvcc.Batch, freezes []*pb.Freeze, gaps []*pb.Gap) {
+func (s *state) inherit(b *mvcc.Batch, freezes []*pb.Freeze, counters *pb.CounterRules, gaps []*pb.Gap) {
+	if keys.CountersBy(counters).Meet(s.desc.Span) {
+		s.counters.take(s.writer(b), counters)
+	}
 	s.gaps.set(s.writer(b), append(s.gaps, gaps...))
 	for _, gap := range s.gaps {
 		s.applied.Stamp = max(s.applied.Stamp, gap.Until)

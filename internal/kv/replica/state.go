@@ -13,6 +13,7 @@ const (
 	appliedKey   = "a"
 	erasureKey   = "e"
 	commitsKey   = "c"
+	countersKey  = "n"
 	gapsKey      = "g"
 	pinnedKey    = "p"
 	rangeKey     = "r"
@@ -40,6 +41,7 @@ type state struct {
 	freezes   freezeSet
 	pinned    pinnedSet
 	erasures  erasureSet
+	counters  counterRecord
 
 	// dividingWith is the right half of a division that was under way when the state was read.
 	dividingWith *pb.Range

@@ -148,7 +148,7 @@ func (r *Replica) Drop() { r.env.Registry.Remove(r, r.Epitaph()) }
 
 // Bequeath follows ApplyTail. It turns the survivor's stored records into those of new ranges within its span, and a tombstone.
 // It deletes the data that none of them takes. All that is in one batch.
-func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) error {
+func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, with *pb.Rebuild) error {
 	b, unclaimed := r.env.Batch, []*pb.Span{r.desc.Span}
 	records, _ = cutChangeIndexRecord(records)
 	for _, part := range heirs {
@@ -163,7 +163,7 @@ func (r *Replica) Bequeath(records []mvcc.Record, heirs []*pb.Rebuild_Part, free
 		heir.setRange(b, part.Range)
 		r.splitRecords(&whole, &heir)
 		heir.dropSelectiveFences(b)
-		heir.inherit(b, freezes, []*pb.Gap{part.From.Gap})
+		heir.inherit(b, with.Freezes, with.Counters, []*pb.Gap{part.From.Gap})
 		b.CopySpanDeletes(r.desc.Id, part.Range)
 		unclaimed = keys.Subtract(unclaimed, []*pb.Span{part.Range.Span})
 	}

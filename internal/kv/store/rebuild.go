@@ -23,6 +23,7 @@ func (s *Store) Describe() (_ *pb.RecoveryStepResult, err error) {
 		for r := range s.loop.replicas.all() {
 			state, failed := r.Describe()
 			all.Replicas, err = append(all.Replicas, state), cmp.Or(err, failed)
+			all.Counters = all.Counters.Later(r.CounterRules())
 		}
 		for _, id := range slices.Sorted(maps.Keys(s.loop.replicas.tombstones)) {
 			all.Tombstones = append(all.Tombstones, s.loop.replicas.tombstones[id])
@@ -70,8 +71,8 @@ type rebirth struct {
 }
 
 // RebuildFromSurvivors makes replicas out of others.
-func (s *Store) RebuildFromSurvivors(parts []*pb.Rebuild_Part, freezes []*pb.Freeze) (err error) {
-	heirs := map[uint64][]*pb.Rebuild_Part{}
+func (s *Store) RebuildFromSurvivors(asked *pb.Rebuild) (err error) {
+	parts, heirs := asked.Parts, map[uint64][]*pb.Rebuild_Part{}
 	for _, p := range parts {
 		heirs[p.Survivor] = append(heirs[p.Survivor], p)
 	}
@@ -79,7 +80,7 @@ func (s *Store) RebuildFromSurvivors(parts []*pb.Rebuild_Part, freezes []*pb.Fre
 	for _, p := range parts {
 		if own := heirs[p.Survivor]; own[0] == p && err == nil {
 			err = s.change(func() error {
-				r, err := s.bequeath(p.Survivor, own, freezes)
+				r, err := s.bequeath(p.Survivor, own, asked)
 				if err == nil {
 					made = append(made, rebirth{r, rangesOf(own)})
 				}
@@ -108,7 +109,7 @@ func (s *Store) change(f func() error) error {
 	})
 }
 
-func (s *Store) bequeath(id uint64, heirs []*pb.Rebuild_Part, freezes []*pb.Freeze) (*replica.Replica, error) {
+func (s *Store) bequeath(id uint64, heirs []*pb.Rebuild_Part, with *pb.Rebuild) (*replica.Replica, error) {
 	r := s.loop.replicas.byID[id]
 	if r == nil || r.Stopped() {
 		return nil, errSurvivorChanged
@@ -119,7 +120,7 @@ func (s *Store) bequeath(id uint64, heirs []*pb.Rebuild_Part, freezes []*pb.Free
 	// The tail must not reach the disk without the rest, or after a crash the survivor would take it for committed.
 	records, err := s.loop.stripeOf(r).env.Batch.RecordsOf(id)
 	if err == nil {
-		err = r.Bequeath(records, heirs, freezes)
+		err = r.Bequeath(records, heirs, with)
 	}
 	if !r.LastCopy {
 		s.loop.replicas.tombstones[id] = r.Epitaph()
@@ -129,13 +130,14 @@ func (s *Store) bequeath(id uint64, heirs []*pb.Rebuild_Part, freezes []*pb.Free
 }
 
 // RebuildEmpty makes replicas that have no data.
-func (s *Store) RebuildEmpty(parts []*pb.Rebuild_Part, freezes []*pb.Freeze) error {
+func (s *Store) RebuildEmpty(asked *pb.Rebuild) error {
+	parts := asked.Parts
 	if err := s.change(func() error {
 		if slices.ContainsFunc(parts, func(p *pb.Rebuild_Part) bool { return s.loop.replicas.intruder(p.Range) != nil }) {
 			return errSurvivorChanged
 		}
 		for _, p := range parts {
-			from := &pb.RestoreSource{Freezes: freezes, Gaps: []*pb.Gap{p.From.Gap}}
+			from := &pb.RestoreSource{Freezes: asked.Freezes, Counters: asked.Counters, Gaps: []*pb.Gap{p.From.Gap}}
 			replica.BootstrapRestored(s.loop.stripeFor(p.Range.Id).env.Batch, p.Range, new(mvcc.Restorer), mvcc.Thresholds{}, from)
 		}
 		return nil

@@ -53,6 +53,8 @@ func vetPolicy(u *User, _ *pb.Request, node asker) (*pb.Response, error) {
 		isForeign := func(prefix []byte) bool { return !u.hasRightIn(keys.Prefix(prefix)) }
 		s.Indexes = nil // ListIndexes gives those that u may know of
 		answered := keys.CountersAnswered(s)
+		policy.Reach.OtherCounters = slices.ContainsFunc(s.Counters, isForeign)
+		s.LostDraws = slices.DeleteFunc(s.LostDraws, func(lost *pb.LostDraws) bool { return isForeign(lost.Prefix) })
 		s.AlwaysLeave, s.Counters = slices.DeleteFunc(s.AlwaysLeave, isForeign), slices.DeleteFunc(s.Counters, isForeign)
 		s.NoCounters = s.NoCounters || answered && !keys.CountersAnswered(s) // none that concern u
 	}
