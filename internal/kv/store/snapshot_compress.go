@@ -10,7 +10,7 @@ import (
 const mostUncompressed = 8 << 20
 
 func compressChunk(chunk *pb.SnapshotChunk) {
-	chunk.Data, chunk.Compressed = s2.Encode(nil, chunk.Data), true
+	chunk.Data, chunk.Compressed = s2.Encode(nil, chunk.Data), true //nolint:staticcheck // S2 is part of the protocol
 }
 
 // dataOf returns a piece's data, which is valid until the snapshot's next piece.
