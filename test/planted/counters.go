@@ -23,7 +23,7 @@ func init() {
 		byClient("a rewind leaves one too low", tooLow, "cluster/rewind/lowered.go", "err == nil && len(found) > 0", "false && $0"),
 		byClient("a plain rewind answers for other tenants", tooLow, "cluster/lowered/lowered.go", "|| wroteInSpans[n.At]", "|| true"),
 		byClient("a separate deletion goes unnoticed", "TestARewindThatRevivesKeysIsRefusedForAnyFallenNumber", "cluster/lowered/lowered.go", "t.Deleted > 0", "false"),
-		inLab("a leader goes by its node's copy", "TestNodeWithAnOldDiskKeepsACounterFromFalling", "kv/replica.countersFor", "r.counters.rules.Before(heard.GetCountersRevision())", "true"),
+		inLab("a leader goes by its node's copy", "TestNodeWithAnOldDiskKeepsACounterFromFalling", "kv/replica.binding", "ct.Rules().Before(heard.GetCountersRevision())", "true"),
 		inLab("a group's home goes by its own rules", "TestNodeThatHasNotHeardADeclarationLetsNoNumberBeDrawnTwice", "kv/commit.CommitGroup", "locked.Counter &&", "false &&"),
 		inLab("a running repair misses a declaration", "TestRepairThatBeganBeforeADeclarationLowersNoCounter", "cluster/rewind.checkNoNewCounters", "return errNewCounters", "return nil"),
 		inLab("an aborted draw holds nothing", "TestRecoveryHoldsACounterWhoseDrawItAborts", "cluster/recovery.mayLose", "range p.stranded", "range p.stranded[:0]"),

@@ -10,7 +10,7 @@ func init() {
 			{"kv/commit.commitMember", "command.Writes = append(command.Writes, w)", "$0\ncontinue"},
 		}},
 		{name: "a group reads what the one before it has seen", edits: []edit{
-			{"kv/commit/group_keys.go", "s.seen, s.keys = nil, nil", "s.keys = nil"},
+			{"kv/commit/group_keys.go", "s.seen, s.keys, s.unjudged = nil, nil, nil", "s.keys, s.unjudged = nil, nil"},
 		}},
 		{name: "a group's adds all start from the value locked", edits: []edit{
 			{"kv/replica/group_lock.go", "if !written {", "if true || !written {"},

@@ -31,47 +31,50 @@ func (c *counterRecord) split(right *counterRecord, _, toRight recordWriter) {
 	right.take(toRight, c.rules)
 }
 
-// CounterRules returns those that the replica has applied, or nil.
-func (r *Replica) CounterRules() *pb.CounterRules { return r.counters.rules }
+// Counting is a replica's part in the rules of counters.
+type Counting struct{ r *Replica }
 
-// countersFor returns the counters as they bind a transaction.
-func (r *Replica) countersFor(t *pb.Txn) (c keys.Counters) {
-	switch heard := r.env.Window.Policy.GetSettings(); {
-	case r.desc.Id == pb.MetaRange:
-	case r.counters.rules.Before(heard.GetCountersRevision()):
+// Rules returns those that the replica has applied, or nil.
+func (ct Counting) Rules() *pb.CounterRules { return ct.r.counters.rules }
+
+// binding returns the counters as they bind a transaction.
+func (ct Counting) binding(t *pb.Txn) (c keys.Counters) {
+	switch heard := ct.r.env.Window.Policy.GetSettings(); {
+	case ct.r.desc.Id == pb.MetaRange:
+	case ct.Rules().Before(heard.GetCountersRevision()):
 		c = keys.CountersOf(heard)
 	default:
-		c = keys.CountersBy(r.counters.rules)
+		c = keys.CountersBy(ct.Rules())
 	}
 	c.Forced = t.GetForce()
 	return c
 }
 
-// logCounters answers once the range has applied some rules, or later ones.
-func (r *Replica) logCounters(q *Request, rules *pb.CounterRules) (answered bool) {
-	if !r.counters.rules.Before(rules.Revision) {
+// logAsked answers once the range has applied some rules, or later ones.
+func (ct Counting) logAsked(q *Request, rules *pb.CounterRules) (answered bool) {
+	if !ct.Rules().Before(rules.Revision) {
 		return q.reply(&pb.Response{})
 	}
-	r.proposeCounters(rules)
+	ct.log(rules)
 	return q.wait("the rules of counters to replicate")
 }
 
-// LogHeardCounters logs the rules that the node has heard, if they are later than the range's own, or are the first to have counters here.
-func (r *Replica) LogHeardCounters() {
-	heard := r.env.Window.Policy.GetSettings()
-	if r.lead == nil || r.desc.Id == pb.MetaRange || !heard.LogsCounters() || !r.counters.rules.Before(heard.CountersRevision) {
+// LogHeard logs the rules that the node has heard, if they are later than the range's own, or are the first to have counters here.
+func (ct Counting) LogHeard() {
+	r, heard := ct.r, ct.r.env.Window.Policy.GetSettings()
+	if r.lead == nil || r.desc.Id == pb.MetaRange || !heard.LogsCounters() || !ct.Rules().Before(heard.CountersRevision) {
 		return
 	}
-	if !keys.CountersOf(heard).Meet(r.desc.Span) && r.counters.rules == nil {
+	if ct.Rules() == nil && !keys.CountersOf(heard).Meet(r.desc.Span) {
 		return
 	}
 	if r.noticeTerm(); r.mayLog() {
-		r.proposeCounters(heard.CounterRules())
+		ct.log(heard.CounterRules())
 	}
 }
 
-func (r *Replica) proposeCounters(rules *pb.CounterRules) {
-	if !slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return !p.command.Counters.Before(rules.Revision) }) {
-		r.log(&pb.Command{Stamp: r.env.Clock.Stamp(), Counters: rules}, nil, nil)
+func (ct Counting) log(rules *pb.CounterRules) {
+	if !slices.ContainsFunc(ct.r.lead.inflight, func(p proposal) bool { return !p.command.Counters.Before(rules.Revision) }) {
+		ct.r.log(&pb.Command{Stamp: ct.r.env.Clock.Stamp(), Counters: rules}, nil, nil)
 	}
 }

@@ -36,7 +36,7 @@ func init() {
 	onChange[pb.Request_Decide](func(r *Replica, q *Request, _ int64) bool { return r.txns.Decide(&q.Guard, q.GetDecide()) })
 	onChange[pb.Request_Hold](func(r *Replica, q *Request, _ int64) bool { return r.hold(q, q.GetHold()) })
 	onChange[pb.Request_Freeze](func(r *Replica, q *Request, _ int64) bool { return r.freeze(q, q.GetFreeze()) })
-	onChange[pb.Request_LogCounters](func(r *Replica, q *Request, _ int64) bool { return r.logCounters(q, q.GetLogCounters().Rules) })
+	onChange[pb.Request_LogCounters](func(r *Replica, q *Request, _ int64) bool { return r.Counting.logAsked(q, q.GetLogCounters().Rules) })
 	onChange[pb.Request_Stage](func(r *Replica, q *Request, _ int64) bool { return r.stage(q, q.GetStage()) })
 	onChange[pb.Request_Mend](func(r *Replica, q *Request, _ int64) bool { return r.mend(q, q.GetMend()) })
 	onChange[pb.Request_Split](func(r *Replica, q *Request, _ int64) bool { return r.split(q, q.GetSplit().Key) })

@@ -99,7 +99,7 @@ func (q *Request) await(l *lookup) (answered bool) {
 // evaluate returns the verdict on a transaction's part that no lock stands in the way of. It is as of
 // the end of the log, writes in flight included. If not ok, the request waits or has been answered.
 func (ls *lookups) evaluate(q *Request, t *pb.Txn) (v eval.Verdict, ok, answered bool) {
-	counters := ls.r.countersFor(t)
+	counters := ls.r.Counting.binding(t)
 	toRaise := counters.Count(t)
 	if t == nil || eval.IsBlind(t) && toRaise == 0 {
 		return eval.Verdict{Holds: true, Then: eval.Effect{Writes: t.GetThen()}}, true, false
@@ -141,7 +141,7 @@ func (ls *lookups) evaluate(q *Request, t *pb.Txn) (v eval.Verdict, ok, answered
 }
 
 func (ls *lookups) evaluateStored(q *Request, t *pb.Txn, few bool) *lookup {
-	listable, counters := ls.r.env.FoundBytes, ls.r.countersFor(t)
+	listable, counters := ls.r.env.FoundBytes, ls.r.Counting.binding(t)
 	var cached func(key []byte) bool
 	if few {
 		cached = q.Has

@@ -97,7 +97,7 @@ func (p participating) Fetch(g *concurrency.Guard, missing [][]byte) (ok, answer
 }
 
 func (p participating) Counters(t *pb.Txn) keys.Counters {
-	return p.countersFor(t)
+	return p.Counting.binding(t)
 }
 
 func (p participating) FitLock(g *concurrency.Guard, l *pb.Lock, v eval.Verdict) error {

@@ -39,6 +39,7 @@ type Replica struct {
 	Maintenance Maintenance
 	Changes     ChangeLog
 	Eraser      Eraser
+	Counting    Counting
 	Closing     Closing
 
 	env   *Env
@@ -103,7 +104,7 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 
 func start(env *Env, s state, index changes) (*Replica, error) {
 	r := &Replica{env: env, state: s}
-	r.Mover.r, r.Maintenance.r, r.Changes.r, r.Eraser.r, r.Closing.r, r.deletions.r = r, r, r, r, r, r
+	r.Mover.r, r.Maintenance.r, r.Changes.r, r.Eraser.r, r.Closing.r, r.deletions.r, r.Counting.r = r, r, r, r, r, r, r
 	r.Changes.reset(index)
 	me := s.desc.Member(env.Node)
 	token, misfit := env.RestartTokens.take(s.desc, me), env.Log.Strands(s.desc.Id, consensus.ID(me), s.applied.Index, s.applied.Term)

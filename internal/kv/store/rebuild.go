@@ -23,7 +23,7 @@ func (s *Store) Describe() (_ *pb.RecoveryStepResult, err error) {
 		for r := range s.loop.replicas.all() {
 			state, failed := r.Describe()
 			all.Replicas, err = append(all.Replicas, state), cmp.Or(err, failed)
-			all.Counters = all.Counters.Later(r.CounterRules())
+			all.Counters = all.Counters.Later(r.Counting.Rules())
 		}
 		for _, id := range slices.Sorted(maps.Keys(s.loop.replicas.tombstones)) {
 			all.Tombstones = append(all.Tombstones, s.loop.replicas.tombstones[id])

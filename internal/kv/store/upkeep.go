@@ -84,7 +84,7 @@ func (l *loop) lookAt(r *replica.Replica) {
 	r.RaiseThreshold()
 	r.Eraser.LogErasures()
 	r.EndFreezes()
-	r.LogHeardCounters()
+	r.Counting.LogHeard()
 	r.Mover.HandOverIfUnfit()
 	l.node.checkReplica(r)
 	l.keepDividing(r)
