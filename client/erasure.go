@@ -32,11 +32,7 @@ type Erasure struct {
 	Reason, User string
 	// HiddenAt and PurgedAt are 0 until it has reached that state.
 	RequestedAt, HiddenAt, PurgedAt Timestamp
-	// BackupsPurged says that its values have also left the backups at every URL that the cluster knows, which comes after Purged.
-	// UnpurgedBackups are the URLs that were forgotten before that, and the one from which the cluster was restored.
-	BackupsPurged   bool
-	UnpurgedBackups []string
-	// WaitingFor says what keeps it from the next state, or from BackupsPurged.
+	// WaitingFor says what keeps it from the next state.
 	WaitingFor string
 	// Partial says that it also has keys that the user may not read. Spans leaves those out, and Reason is empty.
 	Partial bool
@@ -46,7 +42,6 @@ func erasureOf(e *pb.Erasure) Erasure {
 	erasure := Erasure{
 		ID: e.Id, Spans: spansOf(e.Spans), Reason: e.Reason, User: e.User, WaitingFor: e.WaitingFor, Partial: e.Partial,
 		RequestedAt: Timestamp(e.RequestedAt), HiddenAt: Timestamp(e.HiddenAt), PurgedAt: Timestamp(e.PurgedAt),
-		BackupsPurged: e.BackupsPurged, UnpurgedBackups: e.UnpurgedBackups,
 	}
 	if e.PurgedAt != 0 {
 		erasure.State = Purged
@@ -99,7 +94,7 @@ func (c *Client) erasures(ctx context.Context, req *pb.Request) ([]Erasure, erro
 	return each(resp.GetErasures().GetErasures(), erasureOf), err
 }
 
-// ForgetBackups has erasures no longer wait for the backups at a URL. If they still exist, they are not purged, and restoring them gives what is erased afterwards.
+// ForgetBackups has erasures no longer wait for the backups at a URL. If they still exist, restoring them gives what is erased afterwards.
 func (c *Client) ForgetBackups(ctx context.Context, url string) error {
 	_, err := c.ask(ctx, &pb.Request{Op: &pb.Request_ForgetBackups{ForgetBackups: &pb.ForgetBackups{Url: url}}})
 	return err

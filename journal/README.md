@@ -105,7 +105,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 - [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
 - [backup-latency](backup-latency.md): Five ways of keeping a full backup from slowing the traffic.
-- [backup-purge](backup-purge.md): Why erased keys leave a backup by replacing its files in place, and not by switching its manifest.
+- [backup-purge](backup-purge.md): Why erased keys were to leave a backup by replacing its files in place, and not by switching its manifest; and why that purge was taken out.
 - [backup-holds](backup-holds.md): How a reader keeps backups from expiring, and why the record is not in the destination.
 - [live-restore](live-restore.md): A restore into a running cluster was ordinary transactions, and is now a fix. How it knows what came after the damage.
 - [version-floor](version-floor.md): Working beside the last release only, and what a cluster below its version does.

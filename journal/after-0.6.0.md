@@ -26,7 +26,7 @@ A folder now has format 3 at cluster version 5, format 4 at version 6, and forma
 
 ## What was taken out
 
-`--together`, which made splits fall [between tenants](tenants-together.md). The purge of backups stays, since erased bytes in backups were a known bug.
+`--together`, which made splits fall [between tenants](tenants-together.md). I first kept the purge of backups, since erased bytes there are a known bug. [It went too](backup-purge.md#why-it-was-taken-out), once an independent test had tried it.
 
 ## Checks
 

@@ -1,5 +1,7 @@
 # Purging erased keys from backups
 
+**No release has this purge.** The commit "backup: take out the purge of erased keys" has its code and its model, and [the last section](#why-it-was-taken-out) says why.
+
 ## The problem
 
 An [erasure](erasure.md) wrote its spans to each destination, and restores left those keys out. The bytes stayed in the earlier files, and without `--keep` they stayed for good.
@@ -9,7 +11,7 @@ Backups cannot be made again, and the store has no locks and no compare-and-swap
 
 ## The options
 
-The plan was the second row. [Its model](../test/models/purge/renaming.go) failed twice within five steps, so it was never built.
+The plan was the second row. Its model failed twice within five steps, so it was never built.
 
 | Option | Verdict |
 |---|---|
@@ -88,3 +90,19 @@ Every restore matched the record, and no file held an erased value once the back
 - Each round checks every erasure so far, so the blocks around earlier erasures are read again. It also lists every file and reads each one's index.
 - A URL that was forgotten under release 0.5.0 left no record, and is not named.
 - An erased key's name can stay as a bound in a file's index, its head or a manifest.
+
+## Why it was taken out
+
+It was written before 0.6.0 was released, and had to be carried over that release. An independent test of the operator's tools then found these in 40 minutes.
+
+| Find | Cause |
+|---|---|
+| Seconds after an upgrade, with no command given, 0.6.0 could restore no moment of its own chain. | Any earlier erasure had its files rewritten, in a form that the release calls damaged. |
+| `ebb erasures` said that the backups were purged, and named no URL, though two had the values. | 0.6.0 keeps no record of a URL that it forgot, or was restored from. |
+| It said so too while two files kept the values for good. | One node had a mirror of the share mounted, and purged that. |
+| A live restore that had worked timed out after another tenant's erasure. | A purged file takes three requests to open, and not one. |
+
+The last three could have been mended. The first could not: an upgrade must leave the earlier release able to restore the backups that it made, and the only form of a file that it accepts has the erased bytes.
+Sparing that release's files would have left the bug in every chain that a cluster has today. So the purge traded a stated limit, that bytes stay until `--keep` deletes them, for a closed way back and wrong answers about what had been erased.
+
+What stays from it is that a backup's own records no longer quote an erased value. A later attempt should start once no supported release reads the same folder, and should check a shared folder as a backup does.

@@ -38,7 +38,7 @@ A job with a coordinator would need taking over. Instead the meta range's list g
 The list has an edition of its own, since the policy changes with every move of the horizon and would have carried a megabyte each time.
 Purging is confirmed twice over, because a node that has answered could still be sent a snapshot by one that has not.
 
-At first backups were not rewritten, since one erasure seemed to cost a full backup of every chain. [Now they are](backup-purge.md), after the nodes. Each destination gets the whole list, named by its length, so a late upload cannot replace a newer one.
+At first backups were not rewritten, since one erasure seemed to cost a full backup of every chain. [A purge of them](backup-purge.md) was built, and taken out again. Each destination gets the whole list, named by its length, so a late upload cannot replace a newer one.
 
 ## Where values hid
 

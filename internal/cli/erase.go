@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -28,7 +27,7 @@ func eraseCommand(a *app) *cobra.Command {
 		Short: "Erase some keys and all their history, for good",
 		Long: `Erase some keys and all their history. The command shows what they hold, and asks. Once it has returned,
 no read, rewind, feed or restore gives their data. Nothing can undo that, and the keys can never be written again.
-Their values leave the nodes' disks after the retention window, and then the backups, which ebb erasures shows.
+Their values leave the nodes' disks after the retention window, which ebb erasures shows.
 
 It needs every node and every backup destination. If one is out of reach it exits with 7, and the cluster
 finishes the erasure when it can. Run the same command again to wait for that.
@@ -128,10 +127,7 @@ func erasuresCommand(a *app) *cobra.Command {
 		Use:   "erasures",
 		Short: "List the erasures, and when each has left every disk",
 		Long: `List the erasures. One that is hiding has yet to reach some node or backup destination. One that is hidden
-is given by no read, rewind, feed or restore. One that is purged has its values in no file of any node.
-
-The cluster then purges its backups. BACKUPS says when that is done, and names any URL that was forgotten first,
-or that the cluster was restored from. Copies of the backups are never reached.`,
+is given by no read, rewind, feed or restore. One that is purged has its values in no file of any node.`,
 		Example: "  ebb erasures",
 		Args:    arguments(0, 0),
 		RunE: a.connected(func(ctx context.Context, _ []string) error {
@@ -149,24 +145,14 @@ or that the cluster was restored from. Copies of the backups are never reached.`
 				}
 				return a.showSecond(at)
 			}
-			return printAll(a, erasures, result.ErasureOf, []any{"ID", "STATE", "HIDDEN", "PURGED", "BACKUPS", "USER", "SPANS", "REASON", "WAITS FOR"}, func(e client.Erasure) []any {
+			return printAll(a, erasures, result.ErasureOf, []any{"ID", "STATE", "HIDDEN", "PURGED", "USER", "SPANS", "REASON", "WAITS FOR"}, func(e client.Erasure) []any {
 				return []any{
-					e.ID, e.State, reached(e.HiddenAt), reached(e.PurgedAt), inBackups(e), cmp.Or(e.User, "-"),
+					e.ID, e.State, reached(e.HiddenAt), reached(e.PurgedAt), cmp.Or(e.User, "-"),
 					view.Spans(e.Spans, len(e.Spans)), text.Value(e.Reason), text.Message(cmp.Or(e.WaitingFor, "-")),
 				}
 			})
 		}),
 	}
-}
-
-func inBackups(e client.Erasure) string {
-	switch {
-	case !e.BackupsPurged:
-		return "-"
-	case len(e.UnpurgedBackups) > 0:
-		return "not purged at " + text.Message(strings.Join(e.UnpurgedBackups, ", "))
-	}
-	return "purged"
 }
 
 // noteErased says which erased keys a command has left out, if any.

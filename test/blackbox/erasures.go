@@ -59,31 +59,20 @@ func checkHidden(ctx context.Context, c *client.Client, tenant []byte, at client
 	return nil
 }
 
-// checkPurged waits for every erasure to be purged, and searches the nodes' files. It then does the same for the backups.
+// checkPurged waits for every erasure to be purged, and then searches the nodes' files.
 func (r *runner) checkPurged(ctx context.Context) error {
-	var folders []string
-	for node := range r.nodes {
-		folders = append(folders, r.cluster.DataDir(node))
-	}
-	if err := r.checkGone(ctx, "purge", folders, func(e client.Erasure) bool { return e.State == client.Purged }); err != nil {
-		return err
-	}
-	return r.checkGone(ctx, "purge its backups", []string{r.backupURL}, func(e client.Erasure) bool { return e.BackupsPurged })
-}
-
-func (r *runner) checkGone(ctx context.Context, what string, folders []string, gone func(client.Erasure) bool) error {
-	err := r.await(ctx, what, func(ctx context.Context) error {
+	err := r.await(ctx, "purge", func(ctx context.Context) error {
 		erasures, err := r.admin.Erasures(ctx)
 		for _, e := range erasures {
-			if !gone(e) {
+			if e.State != client.Purged {
 				return fmt.Errorf("erasure %d waits for %s", e.ID, e.WaitingFor)
 			}
 		}
 		return err
 	})
-	for i := 0; err == nil && i < len(folders); i++ {
+	for node := 0; err == nil && node < r.nodes; node++ {
 		var files []string
-		if files, err = r.secret().Files(vfs.Default, folders[i]); len(files) > 0 {
+		if files, err = r.secret().Files(vfs.Default, r.cluster.DataDir(node)); len(files) > 0 {
 			err = fmt.Errorf("a value that was purged is in %v", files)
 		}
 	}

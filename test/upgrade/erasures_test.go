@@ -63,16 +63,6 @@ func TestUpgradeFinishesTheErasuresOfARelease(t *testing.T) {
 		}
 		return nil
 	})
-	eventually(t, func() error {
-		if list := s.next.run("erasures", "--json"); !strings.Contains(list, "backups_purged") {
-			return errors.New(list)
-		}
-		return nil
-	})
-	for _, form := range [][]byte{secret[1:], fmt.Append(nil, balance)} {
-		check(t, findInFiles(root, form))
-	}
-	s.next.run("backup", "verify", root+"/b")
 	check(t, os.RemoveAll(root+"/b/erasures"))
 	s.next.wantFailure("is missing", "backup", "verify", root+"/b")
 }

@@ -11,15 +11,16 @@ import (
 // BlankPremises zeroes, in place, what some encoded premises compare erased keys with, since that may be their value.
 // Nothing judges such a premise any more. The length stays, and so does the size that a range has counted. It reports whether it changed anything.
 func BlankPremises(premises []byte, erased []*pb.Span) (changed bool) {
-	const valueField, numberField = 6, 7
+	const conditionsField, valueField, numberField = 1, 6, 7
 	if len(erased) == 0 {
 		return false
 	}
-	eachQuote(premises, func(key, condition []byte) {
-		if !Has(erased, key) {
+	eachField(premises, func(field protowire.Number, condition []byte) {
+		var c pb.Condition
+		if field != conditionsField || c.UnmarshalVTUnsafe(condition) != nil || c.Target == pb.Condition_UNCHANGED_SINCE || len(c.Key) == 0 || !Has(erased, c.Key) {
 			return
 		}
-		changed = true
+		changed = changed || c.Number != 0 || len(bytes.Trim(c.Value, "\x00")) > 0
 		eachField(condition, func(field protowire.Number, data []byte) {
 			switch field {
 			case valueField:
@@ -32,23 +33,6 @@ func BlankPremises(premises []byte, erased []*pb.Span) (changed bool) {
 		})
 	})
 	return changed
-}
-
-// EachQuoted visits the keys that BlankPremises would change some premises for.
-func EachQuoted(premises []byte, visit func(key []byte)) {
-	eachQuote(premises, func(key, _ []byte) { visit(key) })
-}
-
-// eachQuote visits the encoded conditions that compare a key with anything but zeroes.
-func eachQuote(premises []byte, visit func(key, condition []byte)) {
-	const conditionsField = 1
-	eachField(premises, func(field protowire.Number, condition []byte) {
-		var c pb.Condition
-		if field == conditionsField && c.UnmarshalVTUnsafe(condition) == nil && c.Target != pb.Condition_UNCHANGED_SINCE && len(c.Key) > 0 &&
-			(c.Number != 0 || len(bytes.Trim(c.Value, "\x00")) > 0) {
-			visit(c.Key, condition)
-		}
-	})
 }
 
 // eachField visits the fields of an encoded message, without their tags and lengths.

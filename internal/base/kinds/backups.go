@@ -19,7 +19,6 @@ func init() {
 			return require(req, w.GetProbe() != "" || w.GetId().GetAt() > 0 && w.Span != nil)
 		},
 	})
-	define[pb.Request_PurgeBackup](Kind{Sender: NodesOnly, Service: Member, Effect: noEffect, Duration: always(Long), Check: checkedWhenServed})
 	define[pb.Request_InspectBackup](Kind{
 		Sender: Operators, Service: AnyNode, Effect: noEffect, Duration: always(Long),
 		Check: func(req *pb.Request) error { return keys.CheckBackupURL(req.GetInspectBackup().GetUrl()) },

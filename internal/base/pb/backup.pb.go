@@ -1743,9 +1743,7 @@ type BackupIndex_Entry struct {
 	Size     uint64                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Checksum uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// If set, it encloses the block's keys.
-	Span *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	// If set, it encloses those too, and all keys whose values the block may quote. Since cluster version 7.
-	Reach         *Span `protobuf:"bytes,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	Span          *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1808,13 +1806,6 @@ func (x *BackupIndex_Entry) GetSpan() *Span {
 	return nil
 }
 
-func (x *BackupIndex_Entry) GetReach() *Span {
-	if x != nil {
-		return x.Reach
-	}
-	return nil
-}
-
 var File_backup_proto protoreflect.FileDescriptor
 
 const file_backup_proto_rawDesc = "" +
@@ -1861,15 +1852,14 @@ const file_backup_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x1d\n" +
 	"\n" +
 	"index_size\x18\x04 \x01(\x04R\tindexSize\x12%\n" +
-	"\x0eindex_checksum\x18\x05 \x01(\x06R\rindexChecksum\"\xb1\x02\n" +
+	"\x0eindex_checksum\x18\x05 \x01(\x06R\rindexChecksum\"\x8d\x02\n" +
 	"\vBackupIndex\x121\n" +
-	"\x06blocks\x18\x01 \x03(\v2\x19.ebb.v1.BackupIndex.EntryR\x06blocks\x1a\xab\x01\n" +
+	"\x06blocks\x18\x01 \x03(\v2\x19.ebb.v1.BackupIndex.EntryR\x06blocks\x1a\x87\x01\n" +
 	"\x05Entry\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.ebb.v1.BackupIndex.KindR\x04kind\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12 \n" +
-	"\x04span\x18\x04 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\"\n" +
-	"\x05reach\x18\x05 \x01(\v2\f.ebb.v1.SpanR\x05reach\"A\n" +
+	"\x04span\x18\x04 \x01(\v2\f.ebb.v1.SpanR\x04span\"A\n" +
 	"\x04Kind\x12\f\n" +
 	"\bVERSIONS\x10\x00\x12\x10\n" +
 	"\fSPAN_DELETES\x10\x01\x12\f\n" +
@@ -2069,12 +2059,11 @@ var file_backup_proto_depIdxs = []int32{
 	33, // 34: ebb.v1.RestoreSource.gaps:type_name -> ebb.v1.Gap
 	0,  // 35: ebb.v1.BackupIndex.Entry.kind:type_name -> ebb.v1.BackupIndex.Kind
 	25, // 36: ebb.v1.BackupIndex.Entry.span:type_name -> ebb.v1.Span
-	25, // 37: ebb.v1.BackupIndex.Entry.reach:type_name -> ebb.v1.Span
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }

@@ -155,8 +155,6 @@ func (m *BackupIndex_Entry) decode(data []byte, borrow bool) error {
 			m.Checksum = d.fixed64()
 		case 4:
 			d.check(orNew(&m.Span).decode(d.delimited(), borrow))
-		case 5:
-			d.check(orNew(&m.Reach).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

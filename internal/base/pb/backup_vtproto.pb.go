@@ -154,7 +154,6 @@ func (m *BackupIndex_Entry) CloneVT() *BackupIndex_Entry {
 	r.Size = m.Size
 	r.Checksum = m.Checksum
 	r.Span = m.Span.CloneVT()
-	r.Reach = m.Reach.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -962,16 +961,6 @@ func (m *BackupIndex_Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Reach != nil {
-		size, err := m.Reach.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
 	}
 	if m.Span != nil {
 		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
@@ -2239,10 +2228,6 @@ func (m *BackupIndex_Entry) SizeVT() (n int) {
 	}
 	if m.Span != nil {
 		l = m.Span.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Reach != nil {
-		l = m.Reach.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)

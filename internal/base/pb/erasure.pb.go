@@ -37,13 +37,9 @@ type Erasure struct {
 	// Not stored: what its next stage waits for.
 	WaitingFor string `protobuf:"bytes,8,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	// Not stored: it also covers keys that the user has no right over, which spans leaves out.
-	Partial bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
-	// Not stored: its values are in no file at any destination that the cluster knows.
-	BackupsPurged bool `protobuf:"varint,10,opt,name=backups_purged,json=backupsPurged,proto3" json:"backups_purged,omitempty"`
-	// Not stored: the destinations that were forgotten before that, and the one from which the cluster was restored.
-	UnpurgedBackups []string `protobuf:"bytes,11,rep,name=unpurged_backups,json=unpurgedBackups,proto3" json:"unpurged_backups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Partial       bool `protobuf:"varint,9,opt,name=partial,proto3" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erasure) Reset() {
@@ -137,20 +133,6 @@ func (x *Erasure) GetPartial() bool {
 		return x.Partial
 	}
 	return false
-}
-
-func (x *Erasure) GetBackupsPurged() bool {
-	if x != nil {
-		return x.BackupsPurged
-	}
-	return false
-}
-
-func (x *Erasure) GetUnpurgedBackups() []string {
-	if x != nil {
-		return x.UnpurgedBackups
-	}
-	return nil
 }
 
 type ErasureList struct {
@@ -594,7 +576,7 @@ var File_erasure_proto protoreflect.FileDescriptor
 const file_erasure_proto_rawDesc = "" +
 	"\n" +
 	"\rerasure.proto\x12\x06ebb.v1\x1a\n" +
-	"data.proto\"\xd3\x02\n" +
+	"data.proto\"\x81\x02\n" +
 	"\aErasure\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x16\n" +
@@ -605,10 +587,7 @@ const file_erasure_proto_rawDesc = "" +
 	"\tpurged_at\x18\a \x01(\x03R\bpurgedAt\x12\x1f\n" +
 	"\vwaiting_for\x18\b \x01(\tR\n" +
 	"waitingFor\x12\x18\n" +
-	"\apartial\x18\t \x01(\bR\apartial\x12%\n" +
-	"\x0ebackups_purged\x18\n" +
-	" \x01(\bR\rbackupsPurged\x12)\n" +
-	"\x10unpurged_backups\x18\v \x03(\tR\x0funpurgedBackups\":\n" +
+	"\apartial\x18\t \x01(\bR\apartial\":\n" +
 	"\vErasureList\x12+\n" +
 	"\berasures\x18\x01 \x03(\v2\x0f.ebb.v1.ErasureR\berasures\"\xf1\x01\n" +
 	"\n" +

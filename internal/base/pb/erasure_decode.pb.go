@@ -27,10 +27,6 @@ func (m *Erasure) decode(data []byte, borrow bool) error {
 			m.WaitingFor = d.string()
 		case 9:
 			m.Partial = d.varint() != 0
-		case 10:
-			m.BackupsPurged = d.varint() != 0
-		case 11:
-			m.UnpurgedBackups = append(m.UnpurgedBackups, d.string())
 		default:
 			d.unknown(&m.unknownFields)
 		}

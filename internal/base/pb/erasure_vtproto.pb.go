@@ -30,18 +30,12 @@ func (m *Erasure) CloneVT() *Erasure {
 	r.PurgedAt = m.PurgedAt
 	r.WaitingFor = m.WaitingFor
 	r.Partial = m.Partial
-	r.BackupsPurged = m.BackupsPurged
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Spans = tmpContainer
-	}
-	if rhs := m.UnpurgedBackups; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.UnpurgedBackups = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -264,25 +258,6 @@ func (m *Erasure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.UnpurgedBackups) > 0 {
-		for iNdEx := len(m.UnpurgedBackups) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.UnpurgedBackups[iNdEx])
-			copy(dAtA[i:], m.UnpurgedBackups[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnpurgedBackups[iNdEx])))
-			i--
-			dAtA[i] = 0x5a
-		}
-	}
-	if m.BackupsPurged {
-		i--
-		if m.BackupsPurged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.Partial {
 		i--
@@ -785,15 +760,6 @@ func (m *Erasure) SizeVT() (n int) {
 	}
 	if m.Partial {
 		n += 2
-	}
-	if m.BackupsPurged {
-		n += 2
-	}
-	if len(m.UnpurgedBackups) > 0 {
-		for _, s := range m.UnpurgedBackups {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n

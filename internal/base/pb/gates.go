@@ -45,8 +45,6 @@ const (
 	GateOtherRanges Gate = Version7
 	// GateCensusCaches is for UseCache, which it would refuse, and for the fields of CountSlice that fill and name the caches.
 	GateCensusCaches Gate = Version7
-	// GateBackupPurge is for PurgeBackup and BackupIndex.Entry.reach. It would take a file that either has touched for damaged.
-	GateBackupPurge Gate = Version7
 	// GateIfNewest is for StartRewind.if_newest. An older node would refuse it, or start the job regardless.
 	GateIfNewest Gate = Version7
 	// GatePinGrants is for PinRecord.granted. An older node could not read such a record.

@@ -220,7 +220,6 @@ type Request struct {
 	//	*Request_ReleaseBackups
 	//	*Request_ListBackupFiles
 	//	*Request_SearchBackup
-	//	*Request_PurgeBackup
 	//	*Request_Erase
 	//	*Request_ListErasures
 	//	*Request_ConfirmErasures
@@ -1260,15 +1259,6 @@ func (x *Request) GetSearchBackup() *SearchBackup {
 	return nil
 }
 
-func (x *Request) GetPurgeBackup() *PurgeBackup {
-	if x != nil {
-		if x, ok := x.Op.(*Request_PurgeBackup); ok {
-			return x.PurgeBackup
-		}
-	}
-	return nil
-}
-
 func (x *Request) GetErase() *Erase {
 	if x != nil {
 		if x, ok := x.Op.(*Request_Erase); ok {
@@ -1750,10 +1740,6 @@ type Request_SearchBackup struct {
 	SearchBackup *SearchBackup `protobuf:"bytes,696,opt,name=search_backup,json=searchBackup,proto3,oneof"`
 }
 
-type Request_PurgeBackup struct {
-	PurgeBackup *PurgeBackup `protobuf:"bytes,697,opt,name=purge_backup,json=purgeBackup,proto3,oneof"`
-}
-
 type Request_Erase struct {
 	Erase *Erase `protobuf:"bytes,520,opt,name=erase,proto3,oneof"`
 }
@@ -1987,8 +1973,6 @@ func (*Request_ListBackupFiles) isRequest_Op() {}
 
 func (*Request_SearchBackup) isRequest_Op() {}
 
-func (*Request_PurgeBackup) isRequest_Op() {}
-
 func (*Request_Erase) isRequest_Op() {}
 
 func (*Request_ListErasures) isRequest_Op() {}
@@ -2096,7 +2080,6 @@ type Response struct {
 	//	*Response_LiveRestore
 	//	*Response_BackupParts
 	//	*Response_BackupFindings
-	//	*Response_PurgedFiles
 	//	*Response_Recoveries
 	//	*Response_RecoveryStep
 	//	*Response_Written
@@ -2711,15 +2694,6 @@ func (x *Response) GetBackupFindings() *BackupFindings {
 	return nil
 }
 
-func (x *Response) GetPurgedFiles() *PurgedFiles {
-	if x != nil {
-		if x, ok := x.Result.(*Response_PurgedFiles); ok {
-			return x.PurgedFiles
-		}
-	}
-	return nil
-}
-
 func (x *Response) GetRecoveries() *Recoveries {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Recoveries); ok {
@@ -2953,10 +2927,6 @@ type Response_BackupFindings struct {
 	BackupFindings *BackupFindings `protobuf:"bytes,696,opt,name=backup_findings,json=backupFindings,proto3,oneof"`
 }
 
-type Response_PurgedFiles struct {
-	PurgedFiles *PurgedFiles `protobuf:"bytes,697,opt,name=purged_files,json=purgedFiles,proto3,oneof"`
-}
-
 type Response_Recoveries struct {
 	Recoveries *Recoveries `protobuf:"bytes,500,opt,name=recoveries,proto3,oneof"`
 }
@@ -3068,8 +3038,6 @@ func (*Response_LiveRestore) isResponse_Result() {}
 func (*Response_BackupParts) isResponse_Result() {}
 
 func (*Response_BackupFindings) isResponse_Result() {}
-
-func (*Response_PurgedFiles) isResponse_Result() {}
 
 func (*Response_Recoveries) isResponse_Result() {}
 
@@ -3386,13 +3354,13 @@ var File_service_proto protoreflect.FileDescriptor
 
 const file_service_proto_rawDesc = "" +
 	"\n" +
-	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x14backup_history.proto\x1a\x11backup_hold.proto\x1a\x12backup_purge.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
+	"\rservice.proto\x12\x06ebb.v1\x1a\x0faudit_log.proto\x1a\fbackup.proto\x1a\x14backup_history.proto\x1a\x11backup_hold.proto\x1a\fchecks.proto\x1a\vclock.proto\x1a\rcluster.proto\x1a\fcommit.proto\x1a\rcontrol.proto\x1a\n" +
 	"data.proto\x1a\fepochs.proto\x1a\rerasure.proto\x1a\vfeeds.proto\x1a\x0efix_work.proto\x1a\ffreeze.proto\x1a\n" +
 	"gaps.proto\x1a\rindexes.proto\x1a\x12live_restore.proto\x1a\x11maintenance.proto\x1a\x0epreviews.proto\x1a\x0erecovery.proto\x1a\frepair.proto\x1a\x11replication.proto\x1a\rrestart.proto\x1a\frewind.proto\x1a\fslices.proto\x1a\x12transactions.proto\x1a\vusers.proto\"P\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x06R\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\x03R\x05start\"\xcc/\n" +
+	"\x05start\x18\x03 \x01(\x03R\x05start\"\x91/\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3535,8 +3503,7 @@ const file_service_proto_rawDesc = "" +
 	"\x10get_live_restore\x18\xb5\x05 \x01(\v2\x16.ebb.v1.GetLiveRestoreH\x00R\x0egetLiveRestore\x12B\n" +
 	"\x0frelease_backups\x18\xb6\x05 \x01(\v2\x16.ebb.v1.ReleaseBackupsH\x00R\x0ereleaseBackups\x12F\n" +
 	"\x11list_backup_files\x18\xb7\x05 \x01(\v2\x17.ebb.v1.ListBackupFilesH\x00R\x0flistBackupFiles\x12<\n" +
-	"\rsearch_backup\x18\xb8\x05 \x01(\v2\x14.ebb.v1.SearchBackupH\x00R\fsearchBackup\x129\n" +
-	"\fpurge_backup\x18\xb9\x05 \x01(\v2\x13.ebb.v1.PurgeBackupH\x00R\vpurgeBackup\x12&\n" +
+	"\rsearch_backup\x18\xb8\x05 \x01(\v2\x14.ebb.v1.SearchBackupH\x00R\fsearchBackup\x12&\n" +
 	"\x05erase\x18\x88\x04 \x01(\v2\r.ebb.v1.EraseH\x00R\x05erase\x12<\n" +
 	"\rlist_erasures\x18\x89\x04 \x01(\v2\x14.ebb.v1.ListErasuresH\x00R\flistErasures\x12E\n" +
 	"\x10confirm_erasures\x18\x8a\x04 \x01(\v2\x17.ebb.v1.ConfirmErasuresH\x00R\x0fconfirmErasures\x12?\n" +
@@ -3550,7 +3517,7 @@ const file_service_proto_rawDesc = "" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecovery\x129\n" +
 	"\flog_counters\x18\x9c\x18 \x01(\v2\x13.ebb.v1.LogCountersH\x00R\vlogCountersB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\x8e\x19\n" +
+	"\x02opJ\x04\b]\x10^\"\xd3\x18\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3626,8 +3593,7 @@ const file_service_proto_rawDesc = "" +
 	"backupRows\x129\n" +
 	"\flive_restore\x18\xb4\x05 \x01(\v2\x13.ebb.v1.LiveRestoreH\x00R\vliveRestore\x129\n" +
 	"\fbackup_parts\x18\xb7\x05 \x01(\v2\x13.ebb.v1.BackupPartsH\x00R\vbackupParts\x12B\n" +
-	"\x0fbackup_findings\x18\xb8\x05 \x01(\v2\x16.ebb.v1.BackupFindingsH\x00R\x0ebackupFindings\x129\n" +
-	"\fpurged_files\x18\xb9\x05 \x01(\v2\x13.ebb.v1.PurgedFilesH\x00R\vpurgedFiles\x125\n" +
+	"\x0fbackup_findings\x18\xb8\x05 \x01(\v2\x16.ebb.v1.BackupFindingsH\x00R\x0ebackupFindings\x125\n" +
 	"\n" +
 	"recoveries\x18\xf4\x03 \x01(\v2\x12.ebb.v1.RecoveriesH\x00R\n" +
 	"recoveries\x12B\n" +
@@ -3770,70 +3736,68 @@ var file_service_proto_goTypes = []any{
 	(*ReleaseBackups)(nil),        // 97: ebb.v1.ReleaseBackups
 	(*ListBackupFiles)(nil),       // 98: ebb.v1.ListBackupFiles
 	(*SearchBackup)(nil),          // 99: ebb.v1.SearchBackup
-	(*PurgeBackup)(nil),           // 100: ebb.v1.PurgeBackup
-	(*Erase)(nil),                 // 101: ebb.v1.Erase
-	(*ListErasures)(nil),          // 102: ebb.v1.ListErasures
-	(*ConfirmErasures)(nil),       // 103: ebb.v1.ConfirmErasures
-	(*ForgetBackups)(nil),         // 104: ebb.v1.ForgetBackups
-	(*ListAudit)(nil),             // 105: ebb.v1.ListAudit
-	(*AuditEntries)(nil),          // 106: ebb.v1.AuditEntries
-	(*Recover)(nil),               // 107: ebb.v1.Recover
-	(*ListRecoveries)(nil),        // 108: ebb.v1.ListRecoveries
-	(*RecoveryStep)(nil),          // 109: ebb.v1.RecoveryStep
-	(*ConfirmRecovery)(nil),       // 110: ebb.v1.ConfirmRecovery
-	(*LogCounters)(nil),           // 111: ebb.v1.LogCounters
-	(*Error)(nil),                 // 112: ebb.v1.Error
-	(*Permit)(nil),                // 113: ebb.v1.Permit
-	(*Span)(nil),                  // 114: ebb.v1.Span
-	(*GetResult)(nil),             // 115: ebb.v1.GetResult
-	(*TxnResult)(nil),             // 116: ebb.v1.TxnResult
-	(*PageResult)(nil),            // 117: ebb.v1.PageResult
-	(*PrepareResult)(nil),         // 118: ebb.v1.PrepareResult
-	(*CommitResult)(nil),          // 119: ebb.v1.CommitResult
-	(*Outcome)(nil),               // 120: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 121: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 122: ebb.v1.LookupResult
-	(*Policy)(nil),                // 123: ebb.v1.Policy
-	(*Pin)(nil),                   // 124: ebb.v1.Pin
-	(*Status)(nil),                // 125: ebb.v1.Status
-	(*NodeStatus)(nil),            // 126: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 127: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 128: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 129: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 130: ebb.v1.ControlResult
-	(*Job)(nil),                   // 131: ebb.v1.Job
-	(*JobList)(nil),               // 132: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 133: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 134: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 135: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 136: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 137: ebb.v1.SliceCount
-	(*CacheResult)(nil),           // 138: ebb.v1.CacheResult
-	(*StoredDraft)(nil),           // 139: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 140: ebb.v1.FixResult
-	(*UserList)(nil),              // 141: ebb.v1.UserList
-	(*User)(nil),                  // 142: ebb.v1.User
-	(*FreezeList)(nil),            // 143: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 144: ebb.v1.FeedList
-	(*CheckList)(nil),             // 145: ebb.v1.CheckList
-	(*IndexList)(nil),             // 146: ebb.v1.IndexList
-	(*BreakList)(nil),             // 147: ebb.v1.BreakList
-	(*ErasureList)(nil),           // 148: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 149: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 150: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 151: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 152: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 153: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 154: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 155: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 156: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 157: ebb.v1.LiveRestore
-	(*BackupParts)(nil),           // 158: ebb.v1.BackupParts
-	(*BackupFindings)(nil),        // 159: ebb.v1.BackupFindings
-	(*PurgedFiles)(nil),           // 160: ebb.v1.PurgedFiles
-	(*Recoveries)(nil),            // 161: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 162: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 163: ebb.v1.Written
+	(*Erase)(nil),                 // 100: ebb.v1.Erase
+	(*ListErasures)(nil),          // 101: ebb.v1.ListErasures
+	(*ConfirmErasures)(nil),       // 102: ebb.v1.ConfirmErasures
+	(*ForgetBackups)(nil),         // 103: ebb.v1.ForgetBackups
+	(*ListAudit)(nil),             // 104: ebb.v1.ListAudit
+	(*AuditEntries)(nil),          // 105: ebb.v1.AuditEntries
+	(*Recover)(nil),               // 106: ebb.v1.Recover
+	(*ListRecoveries)(nil),        // 107: ebb.v1.ListRecoveries
+	(*RecoveryStep)(nil),          // 108: ebb.v1.RecoveryStep
+	(*ConfirmRecovery)(nil),       // 109: ebb.v1.ConfirmRecovery
+	(*LogCounters)(nil),           // 110: ebb.v1.LogCounters
+	(*Error)(nil),                 // 111: ebb.v1.Error
+	(*Permit)(nil),                // 112: ebb.v1.Permit
+	(*Span)(nil),                  // 113: ebb.v1.Span
+	(*GetResult)(nil),             // 114: ebb.v1.GetResult
+	(*TxnResult)(nil),             // 115: ebb.v1.TxnResult
+	(*PageResult)(nil),            // 116: ebb.v1.PageResult
+	(*PrepareResult)(nil),         // 117: ebb.v1.PrepareResult
+	(*CommitResult)(nil),          // 118: ebb.v1.CommitResult
+	(*Outcome)(nil),               // 119: ebb.v1.Outcome
+	(*HelloResult)(nil),           // 120: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 121: ebb.v1.LookupResult
+	(*Policy)(nil),                // 122: ebb.v1.Policy
+	(*Pin)(nil),                   // 123: ebb.v1.Pin
+	(*Status)(nil),                // 124: ebb.v1.Status
+	(*NodeStatus)(nil),            // 125: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 126: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 127: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 128: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 129: ebb.v1.ControlResult
+	(*Job)(nil),                   // 130: ebb.v1.Job
+	(*JobList)(nil),               // 131: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 132: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 133: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 134: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 135: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 136: ebb.v1.SliceCount
+	(*CacheResult)(nil),           // 137: ebb.v1.CacheResult
+	(*StoredDraft)(nil),           // 138: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 139: ebb.v1.FixResult
+	(*UserList)(nil),              // 140: ebb.v1.UserList
+	(*User)(nil),                  // 141: ebb.v1.User
+	(*FreezeList)(nil),            // 142: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 143: ebb.v1.FeedList
+	(*CheckList)(nil),             // 144: ebb.v1.CheckList
+	(*IndexList)(nil),             // 145: ebb.v1.IndexList
+	(*BreakList)(nil),             // 146: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 147: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 148: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 149: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 150: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 151: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 152: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 153: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 154: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 155: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 156: ebb.v1.LiveRestore
+	(*BackupParts)(nil),           // 157: ebb.v1.BackupParts
+	(*BackupFindings)(nil),        // 158: ebb.v1.BackupFindings
+	(*Recoveries)(nil),            // 159: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 160: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 161: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3932,81 +3896,79 @@ var file_service_proto_depIdxs = []int32{
 	97,  // 93: ebb.v1.Request.release_backups:type_name -> ebb.v1.ReleaseBackups
 	98,  // 94: ebb.v1.Request.list_backup_files:type_name -> ebb.v1.ListBackupFiles
 	99,  // 95: ebb.v1.Request.search_backup:type_name -> ebb.v1.SearchBackup
-	100, // 96: ebb.v1.Request.purge_backup:type_name -> ebb.v1.PurgeBackup
-	101, // 97: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
-	102, // 98: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
-	103, // 99: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
-	104, // 100: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
-	105, // 101: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
-	106, // 102: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
-	107, // 103: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
-	108, // 104: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
-	109, // 105: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
-	110, // 106: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
-	111, // 107: ebb.v1.Request.log_counters:type_name -> ebb.v1.LogCounters
-	112, // 108: ebb.v1.Response.error:type_name -> ebb.v1.Error
-	113, // 109: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
-	114, // 110: ebb.v1.Response.erased:type_name -> ebb.v1.Span
-	115, // 111: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
-	116, // 112: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
-	117, // 113: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
-	118, // 114: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
-	119, // 115: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
-	120, // 116: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
-	3,   // 117: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	121, // 118: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	122, // 119: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	123, // 120: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	124, // 121: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	125, // 122: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	126, // 123: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	127, // 124: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	128, // 125: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	129, // 126: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	130, // 127: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	131, // 128: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	132, // 129: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	133, // 130: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	134, // 131: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	135, // 132: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	136, // 133: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	137, // 134: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	138, // 135: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
-	139, // 136: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	140, // 137: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	141, // 138: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	142, // 139: ebb.v1.Response.user:type_name -> ebb.v1.User
-	143, // 140: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	144, // 141: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	145, // 142: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
-	146, // 143: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
-	147, // 144: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
-	148, // 145: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	106, // 146: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	149, // 147: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	150, // 148: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	151, // 149: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	152, // 150: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	153, // 151: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	154, // 152: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	155, // 153: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	156, // 154: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	157, // 155: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	158, // 156: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
-	159, // 157: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
-	160, // 158: ebb.v1.Response.purged_files:type_name -> ebb.v1.PurgedFiles
-	161, // 159: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	162, // 160: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	163, // 161: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 162: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	117, // 163: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	114, // 164: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 165: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	166, // [166:166] is the sub-list for method output_type
-	166, // [166:166] is the sub-list for method input_type
-	166, // [166:166] is the sub-list for extension type_name
-	166, // [166:166] is the sub-list for extension extendee
-	0,   // [0:166] is the sub-list for field type_name
+	100, // 96: ebb.v1.Request.erase:type_name -> ebb.v1.Erase
+	101, // 97: ebb.v1.Request.list_erasures:type_name -> ebb.v1.ListErasures
+	102, // 98: ebb.v1.Request.confirm_erasures:type_name -> ebb.v1.ConfirmErasures
+	103, // 99: ebb.v1.Request.forget_backups:type_name -> ebb.v1.ForgetBackups
+	104, // 100: ebb.v1.Request.list_audit:type_name -> ebb.v1.ListAudit
+	105, // 101: ebb.v1.Request.keep_audit:type_name -> ebb.v1.AuditEntries
+	106, // 102: ebb.v1.Request.recover:type_name -> ebb.v1.Recover
+	107, // 103: ebb.v1.Request.list_recoveries:type_name -> ebb.v1.ListRecoveries
+	108, // 104: ebb.v1.Request.recovery_step:type_name -> ebb.v1.RecoveryStep
+	109, // 105: ebb.v1.Request.confirm_recovery:type_name -> ebb.v1.ConfirmRecovery
+	110, // 106: ebb.v1.Request.log_counters:type_name -> ebb.v1.LogCounters
+	111, // 107: ebb.v1.Response.error:type_name -> ebb.v1.Error
+	112, // 108: ebb.v1.Response.permit:type_name -> ebb.v1.Permit
+	113, // 109: ebb.v1.Response.erased:type_name -> ebb.v1.Span
+	114, // 110: ebb.v1.Response.get:type_name -> ebb.v1.GetResult
+	115, // 111: ebb.v1.Response.txn:type_name -> ebb.v1.TxnResult
+	116, // 112: ebb.v1.Response.page:type_name -> ebb.v1.PageResult
+	117, // 113: ebb.v1.Response.prepare:type_name -> ebb.v1.PrepareResult
+	118, // 114: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
+	119, // 115: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
+	3,   // 116: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
+	120, // 117: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	121, // 118: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	122, // 119: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	123, // 120: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	124, // 121: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	125, // 122: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	126, // 123: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	127, // 124: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	128, // 125: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	129, // 126: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	130, // 127: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	131, // 128: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	132, // 129: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	133, // 130: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	134, // 131: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	135, // 132: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	136, // 133: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	137, // 134: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
+	138, // 135: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	139, // 136: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	140, // 137: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	141, // 138: ebb.v1.Response.user:type_name -> ebb.v1.User
+	142, // 139: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	143, // 140: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	144, // 141: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	145, // 142: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
+	146, // 143: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	147, // 144: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	105, // 145: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	148, // 146: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	149, // 147: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	150, // 148: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	151, // 149: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	152, // 150: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	153, // 151: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	154, // 152: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	155, // 153: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	156, // 154: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	157, // 155: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
+	158, // 156: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
+	159, // 157: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	160, // 158: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	161, // 159: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 160: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	116, // 161: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	113, // 162: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 163: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	164, // [164:164] is the sub-list for method output_type
+	164, // [164:164] is the sub-list for method input_type
+	164, // [164:164] is the sub-list for extension type_name
+	164, // [164:164] is the sub-list for extension extendee
+	0,   // [0:164] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -4018,7 +3980,6 @@ func file_service_proto_init() {
 	file_backup_proto_init()
 	file_backup_history_proto_init()
 	file_backup_hold_proto_init()
-	file_backup_purge_proto_init()
 	file_checks_proto_init()
 	file_clock_proto_init()
 	file_cluster_proto_init()
@@ -4138,7 +4099,6 @@ func file_service_proto_init() {
 		(*Request_ReleaseBackups)(nil),
 		(*Request_ListBackupFiles)(nil),
 		(*Request_SearchBackup)(nil),
-		(*Request_PurgeBackup)(nil),
 		(*Request_Erase)(nil),
 		(*Request_ListErasures)(nil),
 		(*Request_ConfirmErasures)(nil),
@@ -4202,7 +4162,6 @@ func file_service_proto_init() {
 		(*Response_LiveRestore)(nil),
 		(*Response_BackupParts)(nil),
 		(*Response_BackupFindings)(nil),
-		(*Response_PurgedFiles)(nil),
 		(*Response_Recoveries)(nil),
 		(*Response_RecoveryStep)(nil),
 		(*Response_Written)(nil),

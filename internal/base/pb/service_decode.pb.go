@@ -726,13 +726,6 @@ func (m *Request) decode(data []byte, borrow bool) error {
 				m.Op = v
 			}
 			d.check(orNew(&v.SearchBackup).decode(d.delimited(), borrow))
-		case 697:
-			v, ok := m.Op.(*Request_PurgeBackup)
-			if !ok {
-				v = new(Request_PurgeBackup)
-				m.Op = v
-			}
-			d.check(orNew(&v.PurgeBackup).decode(d.delimited(), borrow))
 		case 520:
 			v, ok := m.Op.(*Request_Erase)
 			if !ok {
@@ -1194,13 +1187,6 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.BackupFindings).decode(d.delimited(), borrow))
-		case 697:
-			v, ok := m.Result.(*Response_PurgedFiles)
-			if !ok {
-				v = new(Response_PurgedFiles)
-				m.Result = v
-			}
-			d.check(orNew(&v.PurgedFiles).decode(d.delimited(), borrow))
 		case 500:
 			v, ok := m.Result.(*Response_Recoveries)
 			if !ok {

@@ -926,15 +926,6 @@ func (m *Request_SearchBackup) CloneVT() isRequest_Op {
 	return r
 }
 
-func (m *Request_PurgeBackup) CloneVT() isRequest_Op {
-	if m == nil {
-		return (*Request_PurgeBackup)(nil)
-	}
-	r := new(Request_PurgeBackup)
-	r.PurgeBackup = m.PurgeBackup.CloneVT()
-	return r
-}
-
 func (m *Request_Erase) CloneVT() isRequest_Op {
 	if m == nil {
 		return (*Request_Erase)(nil)
@@ -1527,15 +1518,6 @@ func (m *Response_BackupFindings) CloneVT() isResponse_Result {
 	}
 	r := new(Response_BackupFindings)
 	r.BackupFindings = m.BackupFindings.CloneVT()
-	return r
-}
-
-func (m *Response_PurgedFiles) CloneVT() isResponse_Result {
-	if m == nil {
-		return (*Response_PurgedFiles)(nil)
-	}
-	r := new(Response_PurgedFiles)
-	r.PurgedFiles = m.PurgedFiles.CloneVT()
 	return r
 }
 
@@ -3795,27 +3777,6 @@ func (m *Request_SearchBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Request_PurgeBackup) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Request_PurgeBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.PurgeBackup != nil {
-		size, err := m.PurgeBackup.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2b
-		i--
-		dAtA[i] = 0xca
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Request_CancelTxn) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5344,27 +5305,6 @@ func (m *Response_BackupFindings) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xc2
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Response_PurgedFiles) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Response_PurgedFiles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.PurgedFiles != nil {
-		size, err := m.PurgedFiles.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2b
-		i--
-		dAtA[i] = 0xca
 	}
 	return len(dAtA) - i, nil
 }
@@ -6922,18 +6862,6 @@ func (m *Request_SearchBackup) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Request_PurgeBackup) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.PurgeBackup != nil {
-		l = m.PurgeBackup.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Request_CancelTxn) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7762,18 +7690,6 @@ func (m *Response_BackupFindings) SizeVT() (n int) {
 	_ = l
 	if m.BackupFindings != nil {
 		l = m.BackupFindings.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Response_PurgedFiles) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.PurgedFiles != nil {
-		l = m.PurgedFiles.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

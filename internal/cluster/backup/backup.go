@@ -15,7 +15,6 @@
 // claim.go keeps other clusters out, chain_check.go looks for lost files, and expire.go deletes the old backups that holds.go lets go.
 // plan.go decides what a restore needs, and load.go is each founder's part. inspect.go lists and verifies.
 // For a restore into a running cluster, find.go and rows.go read some spans as of a moment, and live_restores.go records the progress.
-// purge.go and purge_file.go take erased keys out of the data files, which is the only change that one ever sees.
 // history_files.go and history.go search the backups for old writes.
 package backup
 
@@ -88,14 +87,6 @@ func (d Destination) failure(name string, err error) error {
 		return pb.Errorf(pb.Code_CONFLICT, "%s/%s: %v", d.url, name, err)
 	}
 	return pb.Errorf(pb.Code_UNAVAILABLE, "%s/%s: %v", d.url, name, err)
-}
-
-// writeFailure is failure for a file that is being written. One that is missing has been removed as a leftover, and can be written again.
-func (d Destination) writeFailure(name string, err error) error {
-	if err = d.failure(name, err); isMissing(err) {
-		return pb.Errorf(pb.Code_UNAVAILABLE, "%v", err)
-	}
-	return err
 }
 
 func (d Destination) damaged(name, how string) error { return damage{d.url + "/" + name, how} }

@@ -104,18 +104,14 @@ func (d Destination) checkFiles(ctx context.Context, id *pb.BackupID, sizes map[
 	return m.From, d.checkListed(ctx, append(m.Files, m.Records), sizes)
 }
 
-// checkListed opens each file that a listing lacks, or has with another size. Only that is proof, since a network file system
-// may list a folder from its cache, and a purged file has a size of its own.
-func (d Destination) checkListed(ctx context.Context, files []*pb.BackupFile, sizes map[string]int64) error {
-	doubtful := slices.DeleteFunc(slices.Clone(files), func(f *pb.BackupFile) bool { return uint64(sizes[f.Name]) == f.Size })
-	for some := range slices.Chunk(doubtful, readWidth) {
-		errs := make([]error, len(some))
-		sched.Parallel(d.rt, len(some), readWidth, func(i int) { _, errs[i] = d.openFile(ctx, some[i]) })
-		if err := cmp.Or(errs...); err != nil {
-			return err
+// checkListed opens each file that a listing lacks, or has with another size. A network file system may list a folder from its cache, so only that is proof.
+func (d Destination) checkListed(ctx context.Context, files []*pb.BackupFile, sizes map[string]int64) (err error) {
+	for _, f := range files {
+		if err == nil && uint64(sizes[f.Name]) != f.Size {
+			_, err = d.openFile(ctx, f)
 		}
 	}
-	return nil
+	return err
 }
 
 // verifyChain reads every byte of a backup, and of those that it rests on.

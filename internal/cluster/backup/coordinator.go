@@ -122,7 +122,8 @@ func (c *coordinator) refresh() error {
 
 // setback records why an attempt failed. It then pauses, or ends a backup that nobody wants to wait for any longer.
 func (c *coordinator) setback(cause error) {
-	why := shortened(cause)
+	why := cause.Error()
+	why = strings.ToValidUTF8(why[:min(len(why), maxError)], "")
 	if c.setbacks == 0 {
 		c.log.Warn("backup held up", "cause", why)
 	}
@@ -141,11 +142,6 @@ func (c *coordinator) setback(cause error) {
 		sched.Sleep(c.ctx, c.rt, sched.Jitter(c.rt, min(firstPause<<min(c.setbacks, 16), longestPause)))
 	}
 	c.setbacks++
-}
-
-func shortened(err error) string {
-	why := err.Error()
-	return strings.ToValidUTF8(why[:min(len(why), maxError)], "")
 }
 
 func (c *coordinator) attempt() (err error) {

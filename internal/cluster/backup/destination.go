@@ -49,8 +49,6 @@ type Destination struct {
 	url   string
 	// patience is nil if a call is given up after a few tries.
 	patience *Patience
-	// erased has the keys that its reader leaves out. It cannot read the blocks of a file from which any other has been purged.
-	erased []*pb.Span
 }
 
 // Patience has the calls to a store tried until their context ends, once one has been answered.
@@ -122,22 +120,13 @@ func encode(m marshaler) []byte {
 	return data
 }
 
-func seal(m marshaler) []byte {
-	data := append(append([]byte(magic), format), encode(m)...)
-	return binary.BigEndian.AppendUint64(data, xxhash.Sum64(data))
-}
-
 func (d Destination) writeSealed(ctx context.Context, name string, m marshaler) error {
-	return d.put(ctx, name, seal(m))
+	data := append(append([]byte(magic), format), encode(m)...)
+	return d.put(ctx, name, binary.BigEndian.AppendUint64(data, xxhash.Sum64(data)))
 }
 
 func (d Destination) put(ctx context.Context, name string, data []byte) error {
 	_, err := retry(ctx, d, name, func(ctx context.Context) (bool, error) { return true, object.Put(ctx, d.store, name, data) })
-	return err
-}
-
-func (d Destination) removeAll(ctx context.Context, folder string) error {
-	_, err := retry(ctx, d, folder, func(ctx context.Context) (bool, error) { return true, d.store.RemoveAll(ctx, folder) })
 	return err
 }
 
@@ -146,10 +135,6 @@ func (d Destination) readSealed(ctx context.Context, name string, m pb.Stored) e
 	if err != nil {
 		return err
 	}
-	return d.unseal(name, data, m)
-}
-
-func (d Destination) unseal(name string, data []byte, m pb.Stored) error {
 	end := len(data) - 8
 	if end <= len(magic) || !bytes.HasPrefix(data, []byte(magic)) || binary.BigEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
 		return d.damaged(name, "has been cut short or altered")

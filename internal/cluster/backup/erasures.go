@@ -10,8 +10,8 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/meta"
 )
 
-// Each destination has the cluster's list of erasures, and a restore leaves their keys out, whatever its moment.
-// erasure_lists.go has the files. The bytes go much later, in purge.go.
+// A backup's files are never rewritten. Instead each destination has the cluster's list of erasures, and a restore leaves their keys out,
+// whatever its moment. erasure_lists.go has the files.
 
 // usedPrefix is followed by a destination's id, and holds its URL. Unlike its job, that stays after `ebb backup stop`, as its backups do.
 const usedPrefix = "backup/used/"
@@ -69,7 +69,7 @@ func (j *Jobs) Forget(ctx context.Context, call *pb.Call, url string) error {
 		}
 		tx.Delete(usedKey(url))
 		tx.Delete(expiredKey(url))
-		return forgetPurge(tx, url)
+		return nil
 	})
 }
 

@@ -43,10 +43,11 @@ func (j *Jobs) Search(ctx context.Context, req *pb.SearchBackup) (*pb.BackupFind
 	if err != nil {
 		return nil, err
 	}
-	if from.erased, err = j.erasedFrom(ctx, from); err != nil {
+	erased, err := j.erasedFrom(ctx, from)
+	if err != nil {
 		return nil, err
 	}
-	s := &search{from: from, budget: j.cfg.Budget, spans: keys.Subtract(req.Spans, from.erased)}
+	s := &search{from: from, budget: j.cfg.Budget, spans: keys.Subtract(req.Spans, erased)}
 	switch {
 	case req.GetActivity() != nil:
 		s.finder = &activityFinder{ActivityQuery: req.GetActivity(), deletions: map[uint64]*pb.BackupDeletion{}}
@@ -66,7 +67,7 @@ func (j *Jobs) Search(ctx context.Context, req *pb.SearchBackup) (*pb.BackupFind
 			errs[i] = err
 		}
 	})
-	out := &pb.BackupFindings{Page: &pb.PageResult{Erased: keys.Common(from.erased, req.Spans)}}
+	out := &pb.BackupFindings{Page: &pb.PageResult{Erased: keys.Common(erased, req.Spans)}}
 	s.finder.answer(out)
 	return out, cmp.Or(errs...)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -97,15 +96,13 @@ func (d Destination) wholeManifest(ctx context.Context, id *pb.BackupID) (*pb.Ba
 // verify reads every byte of a file, and checks it against its checksum.
 func (d Destination) verify(ctx context.Context, f *pb.BackupFile) error {
 	file, err := d.openFile(ctx, f)
-	if err == nil {
-		err = file.checkBlocks(ctx)
-	}
-	if err != nil || len(file.head.GetErased()) == 0 {
+	if err != nil {
 		return err
 	}
-	listed, err := d.ownersErasures(ctx)
-	if err == nil && file.lacksMoreThan(keys.OfErasures(listed)) {
-		err = d.damaged(f.Name, "has been purged of keys that erasures/ does not list")
+	for _, err := range file.packedBlocks(ctx, everyBlock) {
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

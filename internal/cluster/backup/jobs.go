@@ -58,8 +58,6 @@ type Config struct {
 	Nodes func() []*pb.Node
 	// Erasures returns those that the node has heard of.
 	Erasures func() keys.Erasures
-	// Policy returns the one that the node last heard of.
-	Policy func() *pb.Policy
 	// Simulated makes files tiny, so that a little data needs several.
 	Simulated bool
 }
@@ -73,9 +71,6 @@ type Jobs struct {
 	chains    wholeChains
 	// readings has the *reading of each URL, until its outcome has been taken.
 	readings sync.Map
-	// purging has the URLs whose purge this node coordinates.
-	purging sync.Map
-	writes  writes
 }
 
 // New returns a node's Jobs, which must be closed.

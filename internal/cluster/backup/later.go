@@ -92,10 +92,11 @@ func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, a
 	if err != nil {
 		return 0, err
 	}
-	if from.erased, err = j.erasedFrom(ctx, from); err != nil {
+	erased, err := j.erasedFrom(ctx, from)
+	if err != nil {
 		return 0, err
 	}
-	p := &rowPage{spans: keys.Subtract(spans, from.erased)}
+	p := &rowPage{spans: keys.Subtract(spans, erased)}
 	eachBlock := func(wants func(*pb.BackupIndex_Entry) bool) error {
 		errs := make([]error, len(later.Files))
 		sched.Parallel(from.rt, len(errs), readWidth, func(i int) {

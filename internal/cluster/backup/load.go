@@ -43,7 +43,6 @@ func (l *Loader) Progress() *pb.RestoreProgress {
 func (l *Loader) Load(ctx context.Context, cfg store.Config, ranges []*pb.Range) (err error) {
 	l.patience.reached.Store(true) // by the node that made the plan
 	l.From = l.From.With(&l.patience)
-	l.From.erased = l.Source.Erased
 	var own []*pb.Span
 	for _, r := range ranges {
 		if r.Id != pb.MetaRange {

@@ -59,9 +59,11 @@ func (c *coordinator) addRecords(m, base *pb.BackupManifest, ranges []*pb.Range)
 	if err != nil {
 		return err
 	}
-	erasures, end := c.beginWrite()
-	defer end()
-	strip(&pb.BackupBlock{Records: records}, erasures)
+	for _, r := range records { // an expression may quote an erased value until its purge
+		if value := rewind.Unquoted(r.Key, r.Value, c.cfg.Erasures().GetEntries()); value != nil {
+			r.Value = value
+		}
+	}
 	w := c.to.newFile(ctx, m.Id, c.cfg.Node, c.cfg.Clock.Now())
 	defer w.abort()
 	for rest := slices.Concat(records, splits.Records); len(rest) > 0; {

@@ -43,17 +43,11 @@ func Rebuild(b *meta.Rebuilding, url string) {
 }
 
 // ConfirmDestinations takes an operator's word that the cluster has none but those on record, and some more.
-// Each is then purged afresh, since the recovery may have brought back erasures that its record does not count.
-func ConfirmDestinations(tx *meta.Tx, urls []string) error {
+func ConfirmDestinations(tx *meta.Tx, urls []string) {
 	tx.Delete(unconfirmedKey)
 	for _, url := range urls {
 		noteDestination(tx, url)
 	}
-	purges, err := tx.List(purgePrefix)
-	for _, e := range purges {
-		tx.Delete(e.Key)
-	}
-	return err
 }
 
 func noteDestination(tx *meta.Tx, url string) {

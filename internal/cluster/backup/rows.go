@@ -24,11 +24,11 @@ const (
 
 // Read serves ReadBackup.
 func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, error) {
-	from, p, err := j.readPage(ctx, req)
+	from, p, erased, err := j.readPage(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	out := &pb.BackupRows{Resume: p.end, Erased: keys.Common(from.erased, req.Spans)}
+	out := &pb.BackupRows{Resume: p.end, Erased: keys.Common(erased, req.Spans)}
 	if req.Later != nil {
 		if err := j.readLater(ctx, from, req, out); err != nil {
 			return nil, err
@@ -45,7 +45,7 @@ func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, er
 // DeletedCounters returns the first of the counters that were deleted at a moment, each with the number that it kept.
 // If resume is set, the keys from that one on have not been read.
 func (j *Jobs) DeletedCounters(ctx context.Context, req *pb.ReadBackup) (found []*pb.KeyVersion, resume []byte, _ error) {
-	_, p, err := j.readPage(ctx, req)
+	_, p, _, err := j.readPage(ctx, req)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -58,19 +58,19 @@ func (j *Jobs) DeletedCounters(ctx context.Context, req *pb.ReadBackup) (found [
 }
 
 // readPage reads the first keys of a request that have not been erased.
-func (j *Jobs) readPage(ctx context.Context, req *pb.ReadBackup) (from Destination, p *rowPage, err error) {
+func (j *Jobs) readPage(ctx context.Context, req *pb.ReadBackup) (from Destination, p *rowPage, erased []*pb.Span, err error) {
 	if from, err = j.open(req.Url); err != nil {
-		return from, nil, err
+		return from, nil, nil, err
 	}
-	// A chain that has expired since it was found is read for as long as its files last. Only erased keys ever leave them, so the rows are right.
+	// A chain that has expired since it was found is read for as long as its files last. They never change, so the rows are right.
 	if _, err = j.holdForRead(ctx, from.url, req.At); err != nil {
-		return from, nil, err
+		return from, nil, nil, err
 	}
-	if from.erased, err = j.erasedFrom(ctx, from); err != nil {
-		return from, nil, err
+	if erased, err = j.erasedFrom(ctx, from); err != nil {
+		return from, nil, nil, err
 	}
-	p = &rowPage{spans: keys.Subtract(req.Spans, from.erased), at: req.At, room: j.pageRoom()}
-	return from, p, p.addFiles(ctx, from, req.Files)
+	p = &rowPage{spans: keys.Subtract(req.Spans, erased), at: req.At, room: j.pageRoom()}
+	return from, p, erased, p.addFiles(ctx, from, req.Files)
 }
 
 func (j *Jobs) pageRoom() int {

@@ -31,11 +31,9 @@ func (j *Jobs) Write(ctx context.Context, req *pb.WriteBackup) (*pb.BackupFile, 
 	if req.Probe != "" {
 		return nil, to.checkShared(ctx, req.Probe)
 	}
-	_, end := j.beginWrite()
-	defer end()
 	w := to.newFile(ctx, req.Id, j.cfg.Node, j.cfg.Clock.Now())
 	defer w.abort()
-	if w.notesReach = j.cfg.Policy().Allows(pb.GateBackupPurge); req.Id.IsFull() {
+	if req.Id.IsFull() {
 		w.work = j.cfg.Budget.Begin(budget.Backup)
 	}
 	span, err := j.copyVersions(ctx, w, req)

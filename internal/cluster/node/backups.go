@@ -30,10 +30,6 @@ func init() {
 		file, err := m.backups.Write(ctx, req.GetWriteBackup())
 		return &pb.Response{Result: &pb.Response_BackupFile{BackupFile: file}}, err
 	})
-	serveInTask[pb.Request_PurgeBackup](func(m *member, ctx context.Context, req *pb.Request) (*pb.Response, error) {
-		files, err := m.backups.Purge(ctx, req.GetPurgeBackup())
-		return &pb.Response{Result: &pb.Response_PurgedFiles{PurgedFiles: files}}, err
-	})
 	serveOnAnyNode[pb.Request_InspectBackup]((*Node).inspectBackup)
 }
 
@@ -41,7 +37,6 @@ func (m *member) openBackups() error {
 	m.backups = backup.New(backup.Config{
 		Runtime: m.rt, Router: m.router, Meta: m.records, Clock: m.clock, Logger: m.log, Cluster: m.cluster, Node: m.id,
 		Budget: m.store.Budget(), Open: m.node.cfg.Backups, Now: m.now, Nodes: m.activeNodes, Erasures: m.store.Erasures, Simulated: m.node.cfg.Simulated,
-		Policy: func() *pb.Policy { return m.known.Load().Policy },
 	})
 	return nil
 }

@@ -55,9 +55,6 @@ func (m *member) erase(ctx context.Context, req *pb.Request) (*pb.Response, erro
 
 func (m *member) listErasures(ctx context.Context, id uint64) (*pb.Response, error) {
 	list, err := m.erasures().List(ctx, id)
-	if err == nil {
-		err = m.backups.DescribePurges(ctx, list.Erasures)
-	}
 	resp := &pb.Response{Result: &pb.Response_Erasures{Erasures: list}}
 	for _, e := range list.GetErasures() { // the records may be ahead of what the node has been sent
 		if e.HiddenAt != 0 {
@@ -67,7 +64,7 @@ func (m *member) listErasures(ctx context.Context, id uint64) (*pb.Response, err
 	return resp, err
 }
 
-// advanceErasures is a duty of the meta range's leader. It reads no record in a cluster that has none.
+// advanceErasures is a duty of the meta range's leader. It reads no record while nothing is due.
 func (m *member) advanceErasures() {
 	step := func(advance func(context.Context) error) {
 		ctx, cancel := m.rt.WithTimeout(m.ctx, erasureStep)
@@ -87,9 +84,6 @@ func (m *member) advanceErasures() {
 		if erasure.NextDue(k.Erased, k.Policy) > k.Erased.GetPurged() {
 			step(m.erasures().Purge)
 		}
-		if k.Erased.GetPurged() > 0 {
-			step(m.backups.AdoptPurges)
-		}
 	}
 }
 
@@ -98,9 +92,6 @@ func (m *member) confirmErasures(ctx context.Context, c *pb.ConfirmErasures) err
 		err := m.store.ConfirmErasures(c)
 		if err == nil && uint64(len(m.saved.Load().GetErased().GetEntries())) < c.GetHidden() {
 			err = pb.Errorf(pb.Code_CONFLICT, "has yet to save it on its disk")
-		}
-		if err == nil {
-			err = m.backups.ConfirmWrites(c.GetPurged())
 		}
 		if err == nil && c.GetHidden() > 0 {
 			err = m.checkNoStrays()

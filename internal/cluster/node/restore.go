@@ -175,9 +175,8 @@ func (r *restore) inheritRecords(ctx context.Context, records *meta.DB) error {
 	if r == nil {
 		return nil
 	}
-	h := r.plan.Inheritance
-	h.Restore, h.Records = r.progress.Load(), append(slices.Clip(h.Records), r.plan.SourceRecord())
-	return records.Inherit(ctx, h)
+	r.plan.Inheritance.Restore = r.progress.Load()
+	return records.Inherit(ctx, r.plan.Inheritance)
 }
 
 // loadAll completes a plan, and returns once every founder has filled its replicas.

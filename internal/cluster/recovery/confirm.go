@@ -25,9 +25,7 @@ func (s *Service) Confirm(ctx context.Context, call *pb.Call, c *pb.ConfirmRecov
 	}
 	return s.Meta.For(call).Once(ctx, nil, func(tx *meta.Tx) error {
 		if c.Backups {
-			if err := backup.ConfirmDestinations(tx, c.Urls); err != nil {
-				return err
-			}
+			backup.ConfirmDestinations(tx, c.Urls)
 		}
 		if c.Resends {
 			if err := cmp.Or(tx.ConfirmResends(), rewind.ConfirmResends(tx)); err != nil {

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // A bit flips at rest in the newest of four chains, and the other three have expired.
@@ -88,5 +90,24 @@ func (c *cluster) awaitDeletion(file string) {
 			return errors.New("it is still there")
 		}
 		return nil
+	})
+}
+
+func TestPurgeLeavesErasedBytesInEarlierBackups(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		y := c.newTenancy(2)
+		gone := y.tenants[0]
+		c.vault = new(vault)
+		c.backUp()
+		y.eraseSoon(gone)
+		y.awaitPurged()
+		var verdict error
+		for _, name := range c.vault.Names() {
+			if bytes.Contains(c.vault.Get(name), gone.Value) {
+				verdict = errors.New("the backup still has the secret in " + name)
+			}
+		}
+		knownbug.Shows(t, "still has the secret", verdict)
+		y.end()
 	})
 }

@@ -32,9 +32,6 @@ type Writer interface {
 	Abort()
 }
 
-// Unfinished ends the name under which a folder shows a file that has not been committed. A crash leaves it there, and RemoveAll deletes it.
-const Unfinished = ".tmp"
-
 // Opener returns the store at a URL. It does no I/O, and refuses a URL that the node may not use.
 type Opener func(url string) (Store, error)
 

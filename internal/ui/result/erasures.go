@@ -8,23 +8,21 @@ import (
 
 // Erasure is the record of some keys that have been erased with all their history.
 type Erasure struct {
-	ID              uint64           `json:"id"`
-	State           string           `json:"state" enum:"hiding,hidden,purged"`
-	Spans           []Span           `json:"spans"`
-	Partial         bool             `json:"partial" doc:"It also covers keys that the caller may not see."`
-	Reason          string           `json:"reason"`
-	User            string           `json:"user"`
-	RequestedAt     client.Timestamp `json:"requested_at"`
-	HiddenAt        client.Timestamp `json:"hidden_at,omitzero" doc:"From then on, no read, rewind, feed or restore gives the data."`
-	PurgedAt        client.Timestamp `json:"purged_at,omitzero" doc:"From then on, its values are in no file of any node."`
-	WaitingFor      string           `json:"waiting_for,omitzero" doc:"What keeps it from the next state, or from leaving the backups."`
-	BackupsPurged   bool             `json:"backups_purged,omitzero" doc:"Its values have also left the backups at every URL that the cluster knows."`
-	UnpurgedBackups []string         `json:"unpurged_backups,omitempty" doc:"The URLs that were forgotten before their backups were purged, and the one from which the cluster was restored."`
+	ID          uint64           `json:"id"`
+	State       string           `json:"state" enum:"hiding,hidden,purged"`
+	Spans       []Span           `json:"spans"`
+	Partial     bool             `json:"partial" doc:"It also covers keys that the caller may not see."`
+	Reason      string           `json:"reason"`
+	User        string           `json:"user"`
+	RequestedAt client.Timestamp `json:"requested_at"`
+	HiddenAt    client.Timestamp `json:"hidden_at,omitzero" doc:"From then on, no read, rewind, feed or restore gives the data."`
+	PurgedAt    client.Timestamp `json:"purged_at,omitzero" doc:"From then on, its values are in no file of any node."`
+	WaitingFor  string           `json:"waiting_for,omitzero" doc:"What keeps it from the next state."`
 }
 
 // ErasureOf converts an erasure.
 func ErasureOf(e client.Erasure) Erasure {
-	return Erasure{e.ID, e.State.String(), Each(e.Spans, SpanOf), e.Partial, e.Reason, e.User, e.RequestedAt, e.HiddenAt, e.PurgedAt, e.WaitingFor, e.BackupsPurged, e.UnpurgedBackups}
+	return Erasure{e.ID, e.State.String(), Each(e.Spans, SpanOf), e.Partial, e.Reason, e.User, e.RequestedAt, e.HiddenAt, e.PurgedAt, e.WaitingFor}
 }
 
 // AppendErased appends the member "erased" to an object that has others, unless there are no such spans.

@@ -199,7 +199,7 @@ type fileWriter struct {
 }
 
 func (s folder) Create(ctx context.Context, name string) (_ object.Writer, err error) {
-	w := &fileWriter{ctx: ctx, store: s, name: name, temporary: name + "." + rand.Text() + object.Unfinished}
+	w := &fileWriter{ctx: ctx, store: s, name: name, temporary: name + "." + rand.Text() + ".tmp"}
 	w.file, err = inRoot(ctx, s, w.temporary, func(root *os.Root, name string) (*os.File, error) {
 		if err := root.MkdirAll(path.Dir(name), 0o700); err != nil {
 			return nil, err
