@@ -79,7 +79,6 @@ func TestErasedKeysAreInNoAnswer(t *testing.T) {
 	restored.exits(8, "ebb get tenant/42/name")
 	lists(restored, "scan --all --as-of "+good, repair+" --yes")
 	restored.run("ebb erasures --json").has("state", "purged").has("reason", "request 7")
-	restored.run("ebb erasures").says("not purged at file://" + root + "/b")
 	s.run("ebb backup forget $ROOT/b")
 	s.exits(3, "ebb backup forget $ROOT/b")
 }

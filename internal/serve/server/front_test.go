@@ -261,6 +261,7 @@ func TestEveryRouteRefusesWhoItShould(t *testing.T) {
 		"GET /console/checks":                users,
 		"POST /console/checks/clear":         users,
 		"GET /console/checks/new":            users,
+		"GET /console/checks/repair":         users,
 		"POST /console/checks":               users,
 		"POST /console/checks/remove":        users,
 		"GET /console/counters":              users,
