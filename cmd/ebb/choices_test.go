@@ -116,5 +116,5 @@ func TestNewestTagIsFoundAmongAll(t *testing.T) {
 		s.run("ebb txn --tag busy-%d put a 1 put b 1", i)
 	}
 	s.run("sleep 0.3; ebb put a 2 --tag quiet")
-	s.run("ebb activity").says("appeared last is quiet", "Not shown: 1 tag with fewer writes. Add --tags 14.")
+	s.run("ebb activity").says("appeared last is quiet", "Not shown: 1 tag, of repairs or with fewer writes. Add --tags 14.")
 }

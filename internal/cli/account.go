@@ -19,7 +19,7 @@ const unspelled = "SPANS"
 // namedSpans returns the flags that name some spans. If the running command has read them from files, those are its own.
 func (a *app) namedSpans(spans []client.Span) []string {
 	switch listed := a.listed; {
-	case listed.flags != nil && view.Covers(spans, listed.spans) && view.Covers(listed.spans, spans):
+	case listed.flags != nil && view.SameKeys(spans, listed.spans):
 		return listed.flags
 	case len(spans) > spelledSpans:
 		return []string{unspelled}

@@ -114,7 +114,7 @@ func printActivity(a *app, spans []client.Span, activity client.Activity, earlie
 	a.printChart(activity)
 	a.printOnsets(shown, earlier)
 	if total > len(shown) {
-		a.printf("Not shown: %s with fewer writes. Add --tags %d.", text.Count(total-len(shown), "tag"), total)
+		a.printf("Not shown: %s, of repairs or with fewer writes. Add --tags %d.", text.Count(total-len(shown), "tag"), total)
 	}
 	return newest
 }

@@ -99,7 +99,7 @@ func (a indexCommands) lookUp(ctx context.Context, name string, f *lookupFlags) 
 		return err
 	}
 	a.notef("%s as of %s%s", text.Count(n, "key"), a.describe(found.At()), s.why)
-	if n > 0 && n == f.Limit && (s.view != nil || a.lacksHistory(ctx, name, f.Spans)) {
+	if n > 0 && n == f.Limit && (s.view != nil || view.LacksHistory(ctx, a.client, name, f.Spans)) {
 		a.notef("For the next page add: --cursor %s", last.Cursor())
 	} else if n > 0 && n == f.Limit {
 		a.notef("For the next page add: --as-of %d --cursor %s", found.At(), last.Cursor())
@@ -109,14 +109,4 @@ func (a indexCommands) lookUp(ctx context.Context, name string, f *lookupFlags) 
 		a.notef("The nodes had to scan %s. `ebb index list` shows whether the index is still being built.", text.Count(found.Scanned(), "row"))
 	}
 	return a.checkUnjudged(found.Unjudged(), "row", f.skipUnjudged)
-}
-
-// lacksHistory reports whether the user is known to be refused --as-of in a lookup. No spans stand for all of the index's.
-func (a indexCommands) lacksHistory(ctx context.Context, name string, spans []client.Span) bool {
-	reach, _ := a.client.Reach(ctx) // the rows are printed, so a failure here must not fail the command
-	if len(spans) == 0 && len(reach.PresentOnly) > 0 {
-		index, _ := a.indexes().Get(ctx, name)
-		spans = index.Spans
-	}
-	return meet(reach.PresentOnly, spans)
 }

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/serve/auth"
@@ -43,7 +42,7 @@ func (f *front) connect(r *http.Request) console.Login {
 	if u, err := session.User(); err == nil {
 		login.User, login.NoRepairs = u.Name, len(u.Keys(pb.Grant_HISTORY))+len(u.Keys(pb.Grant_REWIND)) == 0
 		login.Rewindable, login.Writable = spansOf(u.Keys(pb.Grant_REWIND)), spansOf(u.Keys(pb.Grant_WRITE))
-		login.Admin = u.Can(pb.Grant_ADMIN, keys.All())
+		login.Administers = spansOf(u.Keys(pb.Grant_ADMIN))
 	}
 	return login
 }

@@ -43,7 +43,11 @@ func (f *front) whileBrowserWaits(next http.Handler) http.Handler {
 			return
 		}
 		origin, err := f.originOfForm(r, sent)
-		if err != nil {
+		if err != nil && dated { // a browser that is still there sends it again, on a connection from after the stall
+			w.Header().Set("Connection", "close")
+			sendBack("")
+			return
+		} else if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"encoding/base64"
 	"fmt"
 	"strconv"
 
@@ -44,7 +45,7 @@ func (v *visit) breaker(c client.Check, w client.CheckWriter) breaker {
 	return b
 }
 
-// checks shows every check, or the one that is named together with its first breaks.
+// checks shows every check, or the one that is named together with its breaks.
 func (v *visit) checks() error {
 	name, err := v.bytes("name")
 	if err != nil {
@@ -64,12 +65,14 @@ func (v *visit) checks() error {
 		cards[i] = v.checkCard(c)
 	}
 	if len(name) > 0 {
-		cards[0].Repairs, cards[0].Remove = v.repairsOf(all[0], &cards[0]), new(cards[0].Breaks)
+		if cards[0].Repairs = v.repairsOf(all[0], &cards[0]); all[0].Owner == v.User || view.Covers(v.Administers, all[0].Spans) {
+			cards[0].Remove = new(cards[0].Breaks)
+		}
 	}
 	if err := v.add("checkList", cards); err != nil || len(name) == 0 || len(all[0].Writers) == 0 {
 		return err
 	}
-	return v.section("breakList", "Listing the breaks", func() (any, error) { return v.firstBreaks(all[0]) })
+	return v.section("breakList", "Listing the breaks", func() (any, error) { return v.listBreaks(all[0]) })
 }
 
 func (v *visit) checkCard(c client.Check) checkCard {
@@ -141,17 +144,32 @@ type breakRow struct {
 	client.Break
 	When *moment
 	What string
+	// History leads to its key, if it has one, and Listed to its transaction.
+	History *link
+	Listed  link
 }
 
-func (v *visit) firstBreaks(c client.Check) (any, error) {
-	var rows []breakRow
-	for b, err := range client.ChecksOf(v.db).Breaks(v.ctx, c.Name, client.BreakOptions{Until: c.Checked, Limit: shownBreaks}) {
-		if err != nil {
-			return nil, err
+func (v *visit) listBreaks(c client.Check) (any, error) {
+	opts := client.BreakOptions{Until: c.Checked, Limit: shownBreaks + 1}
+	if start := v.Param("start"); start != "" {
+		var err error
+		if opts.After, err = base64.RawURLEncoding.DecodeString(start); err != nil {
+			return nil, mistakef("the address is damaged: %v", err)
 		}
-		rows = append(rows, breakRow{b, v.moment(b.At), view.BreakWords(b)})
 	}
-	return map[string]any{"Rows": rows, "More": len(rows) == shownBreaks}, nil
+	transactions := planLink(client.RewindPlan{Spans: c.Spans}).To("transactions")
+	rows, more, err := paginate(client.ChecksOf(v.db).Breaks(v.ctx, c.Name, opts), shownBreaks, func(b client.Break) breakRow {
+		row := breakRow{Break: b, When: v.moment(b.At), What: view.BreakWords(b), Listed: transactions.With("at", (b.At-1).String()).With("upto", b.At.String())}
+		if len(b.Key) > 0 {
+			row.History = new(v.keyLink(b.Key, b.At))
+		}
+		return row
+	})
+	next := ""
+	if more != nil {
+		next = base64.RawURLEncoding.EncodeToString(rows[len(rows)-1].Cursor())
+	}
+	return map[string]any{"Rows": rows, "Pager": v.pagerOf("start", next)}, err
 }
 
 func (v *visit) clearCheck() error {

@@ -37,9 +37,8 @@ type Login struct {
 	User string
 	// Rewindable is the keys that they may rewind and freeze, so that a page need not offer what would be refused.
 	Rewindable []client.Span
-	// Writable is the keys that they may write, and Admin says that they administer all keys.
-	Writable []client.Span
-	Admin    bool
+	// Writable is the keys that they may write, and Administers those that they administer.
+	Writable, Administers []client.Span
 	// NoRepairs says that they may neither rewind any key nor preview that.
 	NoRepairs bool
 }
@@ -99,7 +98,7 @@ func Routes(connect Connect) []Route {
 		{"POST /console/freezes", c.handler(page{"freezes", "Freezes", "freezes", (*visit).freeze})},
 		{"POST /console/freezes/release", c.handler(page{"refusal", "Release a freeze", "freezes", (*visit).unfreeze})},
 		{"GET /console/lookup", c.handler(page{"lookup", "Lookup", "data", (*visit).lookup})},
-		{"POST /console/indexes", c.handler(page{"refusal", "Add an index", "data", (*visit).addIndex})},
+		{"POST /console/indexes", c.handler(page{"newIndex", "Add an index", "data", (*visit).addIndex})},
 		{"POST /console/indexes/drop", c.handler(page{"refusal", "Drop an index", "data", (*visit).dropIndex})},
 		{"GET /console/checks", c.handler(page{"checks", "Checks", "checks", (*visit).checks})},
 		{"GET /console/checks/repair", c.handler(page{"refusal", "Choose a check's breaks", "checks", (*visit).chooseBreaks})},

@@ -91,7 +91,7 @@ func (v *visit) data() error {
 		if next != nil {
 			nextStart = text.Value(next.Key)
 		}
-		return v.rowsCard(view.Spans(spans, len(spans)), rows, nextStart, when, listing), err
+		return v.rowsCard(view.Spans(spans, len(spans)), rows, nextStart, when, listing, func() bool { return view.LacksHistory(v.ctx, v.db, "", spans) }), err
 	})
 }
 
@@ -130,13 +130,16 @@ type rowsRead interface {
 }
 
 // rowsCard returns what the template "rows" shows. next is where the next page starts, if there is one.
-func (v *visit) rowsCard(scope string, rows []dataRow, next string, t dataTime, listing rowsRead) map[string]any {
+// presentOnly reports whether the user may not read it as of this page's time.
+func (v *visit) rowsCard(scope string, rows []dataRow, next string, t dataTime, listing rowsRead, presentOnly func() bool) map[string]any {
 	exact := v.Here().Without("until").With("at", listing.At().String())
 	pages := v.pagerOf("start", "")
 	if pages.First != nil { // with no moment picked, the first page is the present
 		*pages.First = pages.First.Without("until")
 	}
-	if next != "" && t.picked == 0 {
+	if next != "" && t.picked == 0 && presentOnly() {
+		pages.Next = new(v.Here().With("start", next))
+	} else if next != "" && t.picked == 0 {
 		pages.Next = new(v.Here().With("until", listing.At().String()).With("start", next))
 	} else if next != "" {
 		pages.Next = new(exact.With("start", next))

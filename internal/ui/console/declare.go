@@ -2,7 +2,6 @@ package console
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -79,6 +78,10 @@ func (v *visit) previewCheck() error {
 	if err != nil {
 		return err
 	}
+	old, err := namesake(v.ctx, v.db, &s)
+	if err != nil {
+		return err
+	}
 	return v.section("checkPreview", "Trying it on the data", func() (any, error) {
 		form, spans := v.Here().Without("zone"), s.Spans
 		for _, name := range []string{"term", "amount", "group"} { // an empty group must keep its place
@@ -87,65 +90,36 @@ func (v *visit) previewCheck() error {
 		for _, t := range s.Terms {
 			spans = append(spans, client.Prefix(t.Prefix))
 		}
+		tried, err := tryCheck(v.ctx, v.db, s)
 		shown := client.Check{CheckSettings: s}
-		shown.FreezeFor = client.DefaultCheckFreeze
-		tried, failing, err := v.tryCheck(s)
-		return map[string]any{
-			"Name": s.Name, "Rule": view.CheckRule(shown), "Freezes": view.CheckFreezing(shown), "Tried": tried, "Form": form,
-			"Failing": failing, "Withheld": failing && s.FreezeAfter > 0 && !s.AcceptExisting, "Allowed": s.FreezeAfter == 0 || v.mayRewind(spans),
-		}, err
+		cautious := s.FreezeAfter > 0 && !s.AcceptExisting
+		if old != nil && freezingOf(old) == freezingOf(&shown) && old.Owner == v.User && !old.Withheld { // the rows are not judged again
+			cautious = false
+		}
+		shown.Withheld = cautious && tried.failing
+		preview := map[string]any{
+			"Name": s.Name, "Rule": view.CheckRule(shown), "Freezes": view.CheckFreezing(shown), "Tried": tried.sentences, "Form": form.With("was", freezingOf(old)),
+			"Failing": tried.failing, "Withheld": shown.Withheld, "Unsure": cautious && tried.unsure && !tried.failing, "Allowed": s.FreezeAfter == 0 || v.mayRewind(spans),
+		}
+		if old != nil {
+			preview["Was"] = view.CheckFreezing(*old)
+		}
+		return preview, err
 	})
-}
-
-// tryCheck says in sentences what a check makes of the data now. Of a sum it gives each term's total, and leaves the groups to the check.
-func (v *visit) tryCheck(s client.CheckSettings) (tried []string, failing bool, _ error) {
-	if len(s.Terms) == 0 {
-		all, err := v.db.Aggregate(v.ctx, s.Spans, client.AsOfNow, client.Aggregate{})
-		if err != nil {
-			return nil, false, err
-		}
-		passed, err := v.db.Aggregate(v.ctx, s.Spans, all.At, client.Aggregate{Where: s.Require})
-		if err != nil {
-			return nil, false, err
-		}
-		n, good := all.Groups[0].Count, passed.Groups[0].Count
-		return []string{"Of " + text.Count(n, "row") + " now, " + text.Number(n-good) + " would fail."}, good < n, nil
-	}
-	at := client.AsOfNow
-	for _, t := range s.Terms {
-		totals, err := v.tryTerm(t, at)
-		if err != nil {
-			return nil, false, err
-		}
-		at, tried = totals.At, append(tried, text.Value(t.Prefix)+" adds up to "+string(totals.Groups[0].Sum)+" now, in "+text.Count(totals.Groups[0].Count, "row")+".")
-		if totals.Unjudged.Count > 0 {
-			tried, failing = append(tried, totals.Unjudged.Describe("row")+"."), true
-		}
-	}
-	return tried, failing, nil
-}
-
-// tryTerm totals a term. A row counts as unjudged for its group too, unless the groups are too many to list.
-func (v *visit) tryTerm(t client.CheckTerm, at client.Timestamp) (client.Totals, error) {
-	spans, sum := []client.Span{client.Prefix(t.Prefix)}, client.Aggregate{Sum: t.Amount, SkipUnjudged: true}
-	totals, err := v.db.Aggregate(v.ctx, spans, at, sum)
-	if sum.GroupBy = t.Group; err != nil || t.Group == "" {
-		return totals, err
-	}
-	grouped, err := v.db.Aggregate(v.ctx, spans, totals.At, sum)
-	if errors.Is(err, client.ErrLimit) {
-		return totals, nil
-	}
-	totals.Unjudged = grouped.Unjudged
-	return totals, err
 }
 
 func (v *visit) addCheck() error {
 	s, err := v.checkSettings()
-	if err = cmp.Or(err, v.confirmed(s.Name)); err == nil {
-		_, err = client.ChecksOf(v.db).Add(v.ctx, s)
+	if err = cmp.Or(err, v.confirmed(s.Name)); err != nil {
+		return err
 	}
-	if err == nil {
+	old, err := namesake(v.ctx, v.db, &s)
+	if err != nil {
+		return err
+	} else if is := freezingOf(old); old != nil && is != v.Param("was") && is != freezingOf(&client.Check{CheckSettings: s}) {
+		return &client.Error{Kind: client.ErrConflict, Message: "a check of that name has been declared or changed since the preview, so nothing was changed; preview it again"}
+	}
+	if _, err = client.ChecksOf(v.db).Add(v.ctx, s); err == nil {
 		v.redirect(v.Link("checks").With("name", text.Value(s.Name)))
 	}
 	return err
@@ -191,7 +165,7 @@ func (v *visit) counters() error {
 			return nil, err
 		}
 		spans := policy.CounterSpans()
-		shown := map[string]any{"Declared": spans, "Answered": policy.CountersAnswered(), "Phrase": phrase, "Form": v.Link("", "counter", "none"), "Allowed": v.admin}
+		shown := map[string]any{"Declared": spans, "Answered": policy.CountersAnswered(), "Phrase": phrase, "Form": v.Link("", "counter", "none"), "Allowed": view.Covers(v.Administers, []client.Span{client.All()})}
 		if phrase == "" {
 			return shown, nil
 		}

@@ -84,6 +84,10 @@ func (v *visit) previewFix() error {
 	if _, ok, err := v.times("at", "upto", "old"); !ok {
 		return err
 	}
+	if v.Param("all") == "revert" { // a button can send only one parameter
+		v.redirect(v.Here().With("all", "1").With("how", "revert"))
+		return nil
+	}
 	switch named := len(v.Link("", "prefix", "key", "range", "all").query) > 0; {
 	case v.Param("preview") != "":
 		if v.showCommitted(v.Param("preview")) {
@@ -129,6 +133,10 @@ type fixPreviewed struct {
 	// Saved is the preview's id, if it has one, and After leads to the data as it would leave them.
 	Saved string
 	After link
+
+	// Earlier is a fix that has computed the same already, and Again the page that offers to do so once more.
+	Earlier *record
+	Again   link
 
 	// Lacks names the right that the user would need in order to start it.
 	Lacks  string
@@ -181,7 +189,7 @@ func (v *visit) describeFix(p *client.FixPreview) fixPreviewed {
 		return d
 	}
 	if d.Extent = outcome.Extent(); p.Plan.Set != nil {
-		d.Spread = view.Spread
+		d.Spread, d.Earlier, d.Again = view.Spread, v.ranBefore(p.Plan), self.With("rerun", "1")
 	}
 	if d.Saved, _ = view.SaveFix(v.ctx, p); d.Saved != "" { // without an id it can still be confirmed
 		d.After = v.Link("", "prefix", "key", "range").With("after", d.Saved)
@@ -190,6 +198,23 @@ func (v *visit) describeFix(p *client.FixPreview) fixPreviewed {
 		d.Held = v.holdForFix(p.Plan)
 	}
 	return d
+}
+
+// ranBefore returns the fix that has carried out a plan and stands, or is doing so, unless the page has been asked for a second run.
+// The browser's Back leads from a fix to a fresh preview of its plan, and an expression such as total+1 would apply twice.
+func (v *visit) ranBefore(plan client.FixPlan) *record {
+	if v.Param("rerun") != "" || plan.Preview != "" {
+		return nil
+	}
+	var earlier client.Rewind
+	id, _ := earlierJob(v.db.Rewinds(v.ctx), 1, func(r client.Rewind) bool { // a log that cannot be read refuses the confirmation too
+		earlier = r
+		return v.sameFix(r, plan)
+	})
+	if id == 0 {
+		return nil
+	}
+	return new(v.record(earlier))
 }
 
 // holdForFix is hold for a fix.

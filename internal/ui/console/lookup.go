@@ -13,6 +13,7 @@ type indexRow struct {
 	State    string
 	Problems []string
 	Lookup   link
+	MayDrop  bool
 }
 
 // lookup lists the indexes, or the rows of the one that is named.
@@ -40,7 +41,7 @@ func (v *visit) lookup() error {
 		if next == nil {
 			last = ""
 		}
-		return v.rowsCard("In the order of "+name, rows, last, when, found), err
+		return v.rowsCard("In the order of "+name, rows, last, when, found, func() bool { return view.LacksHistory(v.ctx, v.db, name, opts.Spans) }), err
 	})
 }
 
@@ -67,9 +68,9 @@ func (v *visit) indexList() (any, error) {
 	all, err := client.IndexesOf(v.db).List(v.ctx)
 	rows := make([]indexRow, len(all))
 	for i, x := range all {
-		rows[i] = indexRow{x, view.IndexState(x), view.IndexProblems(x), v.Here().With("index", x.Name)}
+		rows[i] = indexRow{x, view.IndexState(x), view.IndexProblems(x), v.Here().With("index", x.Name), view.Covers(v.Administers, x.Spans)}
 	}
-	return rows, err
+	return map[string]any{"Indexes": rows, "Visit": v}, err
 }
 
 func (v *visit) addIndex() error {

@@ -17,6 +17,8 @@ type record struct {
 	Scope, Chosen, State   string
 	Left                   string
 	Asked, Back, Committed *moment
+	// UndoesKind says whether it undoes a rewind or a fix.
+	UndoesKind string
 	// Choice is what it does with dependents, unless it keeps them.
 	Choice string
 	// Running is set while it may yet commit.
@@ -34,6 +36,17 @@ type trouble struct {
 
 func (v *visit) jobLink(id uint64) link { return v.Carry("rewinds/" + strconv.FormatUint(id, 10)) }
 
+func (v *visit) kindOf(id uint64) string {
+	r, _ := v.db.GetRewind(v.ctx, id) // a record that cannot be read is called a rewind
+	return view.Kind(r)
+}
+
+// Undone says whether the page's undo is of a rewind or of a fix.
+func (v *visit) Undone() string {
+	id, _ := rewindID(v.Param("undo")) // the plan reports a mistake
+	return v.kindOf(id)
+}
+
 func (v *visit) record(r client.Rewind) record {
 	var troubles []trouble
 	for _, s := range r.Setbacks {
@@ -42,6 +55,9 @@ func (v *visit) record(r client.Rewind) record {
 	shown := record{
 		Rewind: r, Troubles: troubles, Link: v.jobLink(r.ID), UndoesLink: v.jobLink(r.Undoes), Scope: view.Scope(r), Left: view.LeftScope(r), State: plainState(view.Phase(r)),
 		Asked: v.moment(r.Requested), Back: v.moment(r.To), Committed: v.moment(r.At), Running: !r.Committed() && !r.Ended(),
+	}
+	if r.Undoes != 0 {
+		shown.UndoesKind = v.kindOf(r.Undoes)
 	}
 	if r.SpanCount == len(r.Spans) {
 		r.Spans = view.NotLeft(r.Spans, r.Leave)

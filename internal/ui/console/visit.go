@@ -46,13 +46,13 @@ func number(n any) string {
 // visit is one request for a page. The page is sent in sections, so that a slow one holds up only
 // those below it.
 type visit struct {
-	Page       page
-	User       string
-	Rewindable []client.Span
+	Page        page
+	User        string
+	Rewindable  []client.Span
+	Administers []client.Span
 
-	// writable and admin are as in Login.
+	// writable is as in Login.
 	writable []client.Span
-	admin    bool
 
 	ctx  context.Context
 	db   *client.Client
@@ -88,7 +88,7 @@ func (c *console) handler(p page) http.Handler {
 		ctx, erased := client.WatchErased(ctx)
 		v := &visit{Page: p, ctx: ctx, erased: erased, turns: c.turns, w: w, r: r, zone: zoneOf(r), now: client.TimestampOf(time.Now())}
 		login := c.connect(r)
-		v.db, v.User, v.Rewindable, v.writable, v.admin = login.DB, login.User, login.Rewindable, login.Writable, login.Admin
+		v.db, v.User, v.Rewindable, v.writable, v.Administers = login.DB, login.User, login.Rewindable, login.Writable, login.Administers
 		if !login.NoRepairs {
 			v.uploads = &c.uploads
 		}

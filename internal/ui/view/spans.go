@@ -121,6 +121,9 @@ func Covers(these, those []client.Span) bool {
 	return len(keys.Subtract(wireSpans(those), wireSpans(these))) == 0
 }
 
+// SameKeys reports whether two lists of spans have the same keys.
+func SameKeys(these, those []client.Span) bool { return Covers(these, those) && Covers(those, these) }
+
 // Without returns the keys of these that are not in those.
 func Without(these, those []client.Span) (rest []client.Span) {
 	for _, s := range keys.Subtract(wireSpans(these), wireSpans(those)) {

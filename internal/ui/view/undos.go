@@ -15,11 +15,21 @@ type Undo struct {
 	client.Rewind
 	// Redoes says that it put the first rewind back in force.
 	Redoes bool
+	// of is the kind of repair that it undoes.
+	of string
+}
+
+// Kind returns "fix" or "rewind".
+func Kind(r client.Rewind) string {
+	if r.Fix != nil {
+		return "fix"
+	}
+	return "rewind"
 }
 
 // Effect follows the undo's name in a sentence.
 func (u Undo) Effect() string {
-	effect := fmt.Sprintf("has since undone rewind %d", u.Undoes)
+	effect := fmt.Sprintf("has since undone %s %d", u.of, u.Undoes)
 	if n := u.Account.Kept; n > 0 {
 		effect += ", but for " + text.Count(n, "transaction")
 	}
@@ -54,7 +64,11 @@ func undosAmong(later []client.Rewind, r client.Rewind) (undos []Undo) {
 	for _, u := range later {
 		idle := u.Counted && u.Account.Undone+u.Account.Cut == 0
 		if was, descends := inForce[u.Undoes]; descends && !idle {
-			inForce[u.ID], undos = !was, append(undos, Undo{u, !was})
+			undo := Undo{u, !was, "rewind"}
+			if u.Undoes == r.ID {
+				undo.of = Kind(r)
+			}
+			inForce[u.ID], undos = !was, append(undos, undo)
 		}
 	}
 	return undos
