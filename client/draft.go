@@ -37,6 +37,8 @@ type Draft struct {
 	committing sync.Mutex
 	rest       *Draft
 	replaced   int
+	// token is that of a fix which Commit may have started, and has not seen end.
+	token string
 }
 
 // DraftFunc reads what it needs, and returns the writes of one transaction, or none. It may be run again, so it should have no
@@ -313,12 +315,21 @@ func (d *Draft) Commit(ctx context.Context, reason string) (fixes []Rewind, err 
 	d.committing.Lock()
 	defer d.committing.Unlock()
 	if d.rest == nil {
+		if d.replaced != d.Len() { // a draft that has grown is another plan
+			d.token = ""
+		}
 		d.replaced = d.Len()
 	} else if d.replaced != d.Len() {
 		return nil, errorf(ErrInvalid, "the draft has grown since it was committed; put the further transactions in a new one")
 	}
 	for idle, next := 0, cmp.Or(d.rest, d); next.Len() > 0; d.rest = next {
-		fix, err := d.c.Fixes().Run(ctx, FixPlan{Draft: next, Reason: reason})
+		if d.token == "" {
+			d.token = NewToken()
+		}
+		fix, err := d.c.Fixes().Run(ctx, FixPlan{Draft: next, Reason: reason, Token: d.token})
+		if fix.Committed() || fix.Ended() {
+			d.token = ""
+		}
 		if fix.ID != 0 {
 			fixes = append(fixes, fix)
 		}
