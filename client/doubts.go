@@ -160,11 +160,13 @@ func (c planner) doubts(ctx context.Context, r rewinding, at Timestamp, q *pb.Pl
 // If that has no filter, it may have reversed any other that committed after its To.
 func (c planner) beforeSwitched(ctx context.Context, r rewinding) (_ int64, err error) {
 	for r.Undoes != 0 {
-		if r, err = c.committed(ctx, r.Undoes); err != nil {
+		if r, err = c.undoable(ctx, r.Undoes); err != nil {
 			return 0, err
 		}
 	}
-	if r.selective() {
+	if r.Fix != nil { // the writes are the fix's own
+		return r.At - 1, nil
+	} else if r.selective() {
 		return r.To, nil
 	}
 	var earlier []Rewind
