@@ -38,19 +38,38 @@ func weigh(ctx context.Context, db *client.Client, all []Alternative, limit time
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	plan := all[i].Plan
-	plan.MayEstimate = true // the discarded writes are counted exactly all the same
-	p, err := db.Preview(ctx, plan)
+	p, err := previewWhole(ctx, db, &all[i].Plan)
 	if err != nil {
 		return slices.Delete(all, i, i+1), false
 	}
-	if p.Close(); p.Account.Discarded == 0 {
+	if p.Account.Discarded == 0 {
 		all[i].Why += ", which discards no good transaction"
 	} else {
 		writers := goodWriters(p)
 		all[i].Why += ", which DISCARDS " + text.Count(p.Account.Discarded, "good transaction") + ", by " + cmp.Or(writers, "writers with the chosen tags")
 	}
 	return all, true
+}
+
+// previewWhole returns a plan's closed preview. The transactions that it discards may have written other keys, and it then widens the plan to those.
+func previewWhole(ctx context.Context, db *client.Client, plan *client.RewindPlan) (*client.Preview, error) {
+	for {
+		estimated := *plan
+		estimated.MayEstimate = true // the discarded writes are counted exactly all the same
+		p, err := db.Preview(ctx, estimated)
+		if err != nil {
+			return nil, err
+		}
+		p.Close()
+		switch outside := outsideSpans(p.Account); {
+		case p.Refusal == nil || len(outside) == 0:
+			return p, nil
+		case Covers(plan.Spans, outside):
+			return nil, p.Refusal
+		default:
+			plan.Spans = slices.Concat(plan.Spans, outside)
+		}
+	}
 }
 
 // goodWriters names the tags that a preview does not choose, and whose writes it discards.
