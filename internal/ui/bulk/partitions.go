@@ -29,6 +29,8 @@ type folderColumn struct {
 	member []byte
 }
 
+const nullFolder = "__HIVE_DEFAULT_PARTITION__"
+
 var folderName = regexp.MustCompile(`^([^=]+)=(.*)$`)
 
 // PartitionOf reads the folders that directly hold a file, as far as its path names them.
@@ -39,7 +41,7 @@ func PartitionOf(path string) (p Partition) {
 			break
 		}
 		c := folderColumn{name: unescaped(match[1]), cell: unescaped(match[2])}
-		if match[2] == "NULL" || match[2] == "__HIVE_DEFAULT_PARTITION__" {
+		if match[2] == nullFolder {
 			c.cell = null
 		}
 		if !slices.ContainsFunc(p, c.hasNameOf) {
@@ -84,6 +86,11 @@ func typePartitions(files []File, opts ReadOptions) error {
 			if c.member = append(c.member, ':'); c.cell == null {
 				c.member = append(c.member, "null"...)
 				continue
+			}
+			// DuckDB used to write a null so, and now writes only the word so.
+			if c.cell == "NULL" && opts.Documents.statedType(c.name) != StringCells {
+				return f.blame(&InputError{Err: fmt.Errorf("its folder's NULL may or may not be text; pass %s if it is, or else rename the folder %s=%s",
+					text.Command("--type", c.name+"=string"), text.Value(c.name), nullFolder)})
 			}
 			var err error
 			t := types[headerName(c.name)]

@@ -57,3 +57,13 @@ func TestFolderYieldsToTheFileAndToAStatedType(t *testing.T) {
 		}
 	}
 }
+
+func TestFolderNamedNULLIsNotGuessed(t *testing.T) {
+	if _, err := checked(t, ReadOptions{Documents: documents(t, "{id}")}, "name=NULL/data_0", "id\n1\n"); !strings.Contains(fmt.Sprint(err), "may or may not be text") {
+		t.Errorf("without a type: %v", err)
+	}
+	got, err := checked(t, ReadOptions{Documents: documents(t, "{id}", "name", "string")}, "name=NULL/data_0", "id\n1\n")
+	if want := []string{"1", `{"id":1,"name":"NULL"}`}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("as text: %q, %v", got, err)
+	}
+}
