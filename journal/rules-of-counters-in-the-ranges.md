@@ -24,6 +24,7 @@ A recovery asks every replica for its rules, and gives the settings any that are
 A prepare now marks the keys that are counters, and leaves out a member whose counter is held or has a floor to start from. A home that disagrees about a key leaves its members out too. Those run alone, and each range judges its own.
 
 **The cost** of a transaction is one more comparison of two numbers. A change logs one entry in each range that has counters, or once had.
+On three nodes of a busy machine, three declarations over 3,000 ranges took 0.25 to 0.33 s, where they had taken 0.16 to 0.24. Over one range both took 0.07 to 0.21 s.
 
 ### The other settings
 

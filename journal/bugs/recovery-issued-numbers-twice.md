@@ -17,3 +17,4 @@ A whole restore holds them all, with those that a later backup has declared.
 A recovery that may lose draws needs this release on every node that remains.
 
 **Tests.** `TestRecoveryHoldsTheCountersOfARebuiltRange`, `TestRecoveryHoldsACounterWhoseDrawItAborts` and `TestWholeRestoreHoldsTheCounters`.
+`TestNoNumberIsIssuedTwiceThroughALoss` draws all through random losses and recoveries. It passed 100 seeds, and fails without the hold or without the floor.

@@ -204,3 +204,27 @@ func TestWholeRestoreHoldsTheCounters(t *testing.T) {
 		})
 	}
 }
+
+// The nodes that held the cluster version back are the ones that are lost.
+func TestRecoveryInAnUpgradeHoldsTheCounters(t *testing.T) {
+	inLab(t, func(l *lab) {
+		machines := l.add(3)
+		l.stop(machines[:2]...)
+		for _, m := range machines[:2] {
+			m.versions = &pb.Versions{Oldest: pb.Version6, Newest: pb.Version6}
+		}
+		l.start(machines[:2]...)
+		c := l.client(machines...)
+		l.must(c.Init(ctx, client.InitOptions{}))
+		l.declareCounters(c, "n/")
+		l.draws(c, "n/a", 1)
+		l.driver.Sleep(time.Second)
+		lost := []uint32{machines[0].node.Router().Self(), machines[1].node.Router().Self()}
+		l.stop(machines[:2]...)
+		c = l.client(machines[2])
+		l.recoverWhileDrawing(c, client.RecoverOptions{Lost: lost}, "n/a")
+		l.isHeld(c, "n/a")
+		l.advance(c, 10)
+		l.draws(c, "n/a", 12)
+	})
+}
