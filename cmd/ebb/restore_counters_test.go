@@ -115,7 +115,7 @@ func TestADeletedCounterKeepsItsNumberPastTheWindow(t *testing.T) {
 	restored.run("ebb add n/new 1").prints("8\n")
 }
 
-func TestARestoreRaisesACounterThatOnlyTheBackupKnowsAsDeleted(t *testing.T) {
+func TestARestoreFindsACounterThatOnlyTheBackupKnowsAsDeleted(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	s, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
@@ -125,7 +125,9 @@ func TestARestoreRaisesACounterThatOnlyTheBackupKnowsAsDeleted(t *testing.T) {
 
 	other, _ := startWithRoot(t, root, devcluster.Options{Nodes: 1})
 	other.run("ebb settings --counters n/; ebb txn add n/b 2 add n/c 20")
-	other.exits(2, restore).says(`"n/a" from 9 to 0`, `"n/b" from 9 to 2`).lacks("n/c")
-	other.run("%s --raise-counters", restore)
+	other.exits(2, restore).says(`"n/a" from at least 9 to 0`)
+	other.run("ebb add n/a 9")
+	other.exits(2, restore).says(`"n/b" from at least 9 to 2`)
+	other.run("ebb add n/b 7; %s", restore)
 	other.run("ebb scan --all").prints("n/a\t9\nn/b\t9\nn/c\t20\nt/9\tgood\n")
 }

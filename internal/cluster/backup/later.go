@@ -17,7 +17,10 @@ import (
 // A restore that keeps what was written after the damage must know which keys have changed since. The ranges have forgotten any
 // deletion that has left the window. The backups have it, though perhaps in a later chain than the one that is restored.
 
+const anyCluster = 0
+
 // findLater finds files that have every change to some spans within a time. It takes full backups where it can, since they are fewer.
+// They must be a cluster's, unless that is anyCluster.
 func (d Destination) findLater(ctx context.Context, cluster uint64, q *pb.LaterWrites, spans []*pb.Span) (*pb.LaterWrites, error) {
 	found, err := d.contents(ctx)
 	if err != nil {
@@ -47,7 +50,7 @@ func (d Destination) findLater(ctx context.Context, cluster uint64, q *pb.LaterW
 		last, err := d.covering(ctx, chain.Newest, upTo)
 		if err != nil {
 			return nil, err
-		} else if last.Cluster != cluster {
+		} else if cluster != anyCluster && last.Cluster != cluster {
 			return nil, pb.Errorf(pb.Code_CONFLICT, "the backups at %s are another cluster's, so what this one deleted after the damage is not known; restore without saying when that ended", d.url)
 		}
 		manifests, err := d.manifestsOfSpans(ctx, last.Id, spans)
@@ -78,7 +81,7 @@ func (j *Jobs) readLater(ctx context.Context, from Destination, req *pb.ReadBack
 }
 
 // NumbersSince passes on the versions of some spans after a moment, up to the latest backup, whose time it returns. It leaves out erased keys.
-// The error is CONFLICT if the backups have a gap in that time, or are another cluster's. It is LIMIT, with none passed on, if it would read more than limit bytes, unless that is 0.
+// The error is CONFLICT if the backups have a gap in that time. It is LIMIT, with none passed on, if it would read more than limit bytes, unless that is 0.
 func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, limit uint64, saw func(*pb.KeyVersion)) (upTo int64, _ error) {
 	from, err := j.open(url)
 	if err != nil {
@@ -88,7 +91,7 @@ func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, a
 	if err != nil {
 		return 0, err
 	}
-	later, err := from.findLater(ctx, j.cfg.Cluster, &pb.LaterWrites{After: after, UpTo: latest.At}, spans)
+	later, err := from.findLater(ctx, anyCluster, &pb.LaterWrites{After: after, UpTo: latest.At}, spans)
 	if err != nil {
 		return 0, err
 	}

@@ -2,6 +2,7 @@ package fix
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 // A restore revives keys, so it is refused as a rewind to its moment would be, for any left number that is below what it has been since.
-// The backups stand in for the history that has gone.
+// The backups stand in for the history that has gone. If they are another cluster's, nothing covers what that one issued after the last of them.
 
 const (
 	// mostLowered is how many numbers Lowered returns.
@@ -64,15 +65,27 @@ func (e *Env) Lowered(ctx context.Context, f *pb.Fix, q lowered.Question) (_ []*
 		return nil, err
 	}
 	q.To = f.GetRestore().At
-	p, unsure, err := e.belowBackup(ctx, f, q)
+	url := f.GetRestore().Url
+	p, otherCluster, err := e.belowBackup(ctx, f, q)
+	if err == nil && otherCluster {
+		if _, err = e.peaksInBackups(ctx, url, q, p); isGap(err) {
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	if err = e.findPeaks(ctx, f.GetRestore().Url, q, p); isGap(err) && unsure != nil {
-		return nil, pb.Errorf(pb.Code_REFUSED, "it leaves numbers that have fallen since the backup, such as %.80q from at least %d to %d. "+
-			"The backups and the cluster's history do not cover all the time since, so Ebb cannot know how high they were, and does not raise them: "+
-			"use `ebb add` to raise each past the last number that was issued; "+
-			"or, if they are no counters, add --ignore-always-leave and name with --leave all that should stay", unsure.Key, unsure.Was, unsure.GetNow())
+	below, err := e.belowPeaks(ctx, q, p)
+	if err != nil {
+		return nil, err
+	}
+	if otherCluster {
+		err = e.peaksInHistory(ctx, q, q.To, p)
+	} else {
+		err = e.findPeaks(ctx, url, q, p)
+	}
+	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 && (otherCluster || isGap(err)) {
+		return nil, errUnknownPeak(f, below[i])
 	}
 	for from := q.To; isGap(err); { // it goes by the history that is left
 		if from = max(from, pb.AsError(err).Earliest); pb.Is(err, pb.Code_TOO_OLD) {
@@ -86,12 +99,24 @@ func (e *Env) Lowered(ctx context.Context, f *pb.Fix, q lowered.Question) (_ []*
 	return e.belowPeaks(ctx, q, p)
 }
 
+// errUnknownPeak gives the numbers only to a preview. A job's refusal stays in its record and a log, where no erasure would reach them.
+func errUnknownPeak(f *pb.Fix, n *pb.LoweredNumber) error {
+	example := fmt.Sprintf("%.80q", n.Key)
+	if f.Job == 0 {
+		example += fmt.Sprintf(" from at least %d to %d", n.Was, n.GetNow())
+	}
+	return pb.Errorf(pb.Code_REFUSED, "it leaves numbers that have fallen since the backup, such as %s. "+
+		"The backups and the cluster's history do not cover all the time since, so Ebb cannot know how high they were, and does not raise them: "+
+		"use `ebb add` to raise each past the last number that was issued; "+
+		"or, if they are no counters, add --ignore-always-leave and name with --leave all that should stay", example)
+}
+
 func isGap(err error) bool {
 	return pb.Is(err, pb.Code_TOO_OLD) || pb.Is(asFinal(err), pb.Code_NOT_FOUND)
 }
 
-// belowBackup finds the first numbers that are lower than in the restore's backup. unsure is one, if any, that only history can say how far to raise.
-func (e *Env) belowBackup(ctx context.Context, f *pb.Fix, q lowered.Question) (p peaks, unsure *pb.LoweredNumber, err error) {
+// belowBackup finds the first numbers that are lower than in the restore's backup.
+func (e *Env) belowBackup(ctx context.Context, f *pb.Fix, q lowered.Question) (p peaks, otherCluster bool, err error) {
 	restore := &pb.FixRestore{Url: f.GetRestore().Url, At: q.To}
 	spec := Spec{Spans: q.Watched, To: q.At, Fix: &pb.Fix{At: f.At, Source: &pb.Fix_Restore{Restore: restore}}}
 	p, spans, from := peaks{}, q.Watched, e.newSource(spec)
@@ -112,14 +137,7 @@ func (e *Env) belowBackup(ctx context.Context, f *pb.Fix, q lowered.Question) (p
 	if err == nil {
 		err = e.belowDeleted(ctx, from, restore.Url, q, p)
 	}
-	if err != nil {
-		return nil, nil, err
-	}
-	below, err := e.belowPeaks(ctx, q, p)
-	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 {
-		unsure = below[i]
-	}
-	return p, unsure, err
+	return p, from.chain().GetOtherCluster(), err
 }
 
 // belowDeleted notes the first numbers that are lower than those which the backup's deleted counters kept. They are no rows, so no comparison shows them.
@@ -154,14 +172,20 @@ func (e *Env) findPeaks(ctx context.Context, url string, q lowered.Question, p p
 	if !pb.Is(err, pb.Code_TOO_OLD) {
 		return err
 	}
-	upTo, err := e.Backups().NumbersSince(ctx, url, q.Watched, q.To, mostSearched, p.sawBackedUp)
-	if pb.Is(err, pb.Code_LIMIT) {
-		upTo, err = e.Backups().NumbersSince(ctx, url, keys.Points(p.sortedKeys()), q.To, 0, p.sawBackedUp)
-	}
+	upTo, err := e.peaksInBackups(ctx, url, q, p)
 	if err != nil {
 		return err
 	}
 	return e.peaksInHistory(ctx, q, upTo, p)
+}
+
+// peaksInBackups returns the time of the latest backup.
+func (e *Env) peaksInBackups(ctx context.Context, url string, q lowered.Question, p peaks) (upTo int64, err error) {
+	upTo, err = e.Backups().NumbersSince(ctx, url, q.Watched, q.To, mostSearched, p.sawBackedUp)
+	if pb.Is(err, pb.Code_LIMIT) {
+		upTo, err = e.Backups().NumbersSince(ctx, url, keys.Points(p.sortedKeys()), q.To, 0, p.sawBackedUp)
+	}
+	return upTo, err
 }
 
 func (e *Env) peaksInHistory(ctx context.Context, q lowered.Question, after int64, p peaks) error {

@@ -3,6 +3,7 @@ package rewind
 import (
 	"bytes"
 	"context"
+	"regexp"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -30,7 +31,7 @@ func withoutQuotes(n *pb.Narrowing, spans []*pb.Span, erasures []*pb.ErasedKeys_
 	return n
 }
 
-// unquoteJob takes the expression out of a job if an erasure calls for that, and reports whether it did.
+// unquoteJob takes what may be erased values out of a job if an erasure calls for that, and reports whether it did.
 func unquoteJob(job *pb.Job, erasures []*pb.ErasedKeys_Entry) bool {
 	spans := job.Spans
 	if job.SpanCount > uint64(len(spans)) {
@@ -40,7 +41,28 @@ func unquoteJob(job *pb.Job, erasures []*pb.ErasedKeys_Entry) bool {
 	if n != nil {
 		job.Narrowing = n
 	}
-	return fix.Unquote(job.Fix, spans, erasures) || n != nil
+	inRefusal := len(erasures) > 0 && unquoteRefusal(job)
+	return fix.Unquote(job.Fix, spans, erasures) || n != nil || inRefusal
+}
+
+// refusedNumbers matches a counter's values, as release 0.6.0 worded them in the refusal of a restore.
+var refusedNumbers = regexp.MustCompile(`" from at least -?\d+( to -?\d*)?`)
+
+// unquoteRefusal takes those out, and reports whether there were any. The counter need not be in the job's spans, so any erasure calls for it.
+func unquoteRefusal(job *pb.Job) (found bool) {
+	if job.Fix.GetRestore() == nil {
+		return false
+	}
+	unquote := func(text *string) {
+		if refusedNumbers.MatchString(*text) {
+			*text, found = refusedNumbers.ReplaceAllString(*text, `"`), true
+		}
+	}
+	unquote(&job.Detail)
+	for _, setback := range job.Setbacks {
+		unquote(&setback.Why)
+	}
+	return found
 }
 
 // unquotePreview does the same for a saved preview.
