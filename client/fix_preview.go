@@ -270,27 +270,6 @@ func (f Fixes) PlanChanges(ctx context.Context, plan FixPlan, opts FixChangeOpti
 	})
 }
 
-// Changes lists what a fix that has committed wrote, and what it left. It needs the history from the fix's To on.
-func (f Fixes) Changes(ctx context.Context, id uint64, opts FixChangeOptions) *Listing[FixChange] {
-	return f.list(ctx, opts, func() (*pb.PreviewRewind, error) {
-		resp, err := f.c.ask(ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: id, AllSpans: true}}})
-		switch job := resp.GetJob(); {
-		case err != nil:
-			return nil, err
-		case job.Fix == nil:
-			return nil, errorf(ErrInvalid, "%d is a rewind, and not a fix", id)
-		case job.Partial:
-			return nil, errorf(ErrDenied, "the user has rights over only some of the keys of fix %d", id)
-		case job.At == 0:
-			return nil, errorf(ErrConflict, "fix %d has not committed: it is %v", id, Phase(job.Phase))
-		default:
-			question := rewindingOf(job).question(Timestamp(job.At))
-			question.Fix = job.Fix
-			return question, nil
-		}
-	})
-}
-
 func (f Fixes) list(ctx context.Context, opts FixChangeOptions, ask func() (*pb.PreviewRewind, error)) *Listing[FixChange] {
 	var pages iter.Seq2[*pb.PageResult, error] = func(yield func(*pb.PageResult, error) bool) {
 		question, err := ask()
@@ -298,8 +277,13 @@ func (f Fixes) list(ctx context.Context, opts FixChangeOptions, ask func() (*pb.
 			yield(nil, err)
 			return
 		}
-		kind := &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{To: question.To, Rule: question.Rule, ConflictsOnly: opts.ConflictsOnly}}}
-		f.c.plans().plannedPages(ctx, question, query{kind: kind, start: opts.Start, limit: opts.Limit})(yield)
+		f.planned(ctx, question, opts)(yield)
 	}
 	return &Listing[FixChange]{unpack: unpackList((*pb.PageResult).GetChanges, fixChangeOf), pages: pages}
+}
+
+// planned has a node work a fix out, and list the result.
+func (f Fixes) planned(ctx context.Context, question *pb.PreviewRewind, opts FixChangeOptions) iter.Seq2[*pb.PageResult, error] {
+	kind := &pb.Page{Query: &pb.Page_Plan{Plan: &pb.PlanQuery{To: question.To, Rule: question.Rule, ConflictsOnly: opts.ConflictsOnly}}}
+	return f.c.plans().plannedPages(ctx, question, query{kind: kind, start: opts.Start, limit: opts.Limit})
 }

@@ -9,3 +9,4 @@
 **Test.** `TestOwnWriteIsOnRecordThoughItsTransactionNowStays`. The storms check the counts only in runs without rewinds or erasures.
 
 **Gone with its design.** A fix now [commits at one timestamp](../drafts.md), and has no groups to repeat. That test went too, and the storms check the counts beside rewinds as well.
+`TestFixCountsRightlyAfterALostAnswerAndARewind` plays this very case, and needed no change to the product: a round's counts are of its own timestamp, and the next round takes the rewind.

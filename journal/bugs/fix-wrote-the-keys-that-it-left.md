@@ -12,4 +12,4 @@
 
 **Cost.** A piece carries a span or a few more, which are not logged, and its range makes one binary search for each key. A node of 0.6.0 ignores the field, so the check needs no gate. A fix that such a node coordinates still has the bug.
 
-**Tests.** `TestFixLeavesTheBusyKeysAmongItsOwn` and `TestRangeRefusesAPlanThatWritesALeftKey`.
+**Tests.** `TestFixLeavesTheBusyKeysAmongItsOwn` and `TestRangeRefusesAPlanThatWritesALeftKey`. `TestFixesInStorms` now keeps counters and left keys busy among those that it fixes, and finds the bug at its first seed.

@@ -8,6 +8,10 @@ func init() {
 		{name: "fix: a plan follows the keys that it leaves", unit: "TestFixLeavesTheBusyKeysAmongItsOwn", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.named", "if s.Fix.GetDraft() != nil {", "if true {"},
 		}},
+		{name: "fix: a plan writes left keys, and no range minds", scenario: "TestFixesInStorms", edits: []edit{
+			{"cluster/fix.named", "if s.Fix.GetDraft() != nil {", "if true {"},
+			{"kv/replica.stagePiece", "p.Bounds != nil &&", "false &&"},
+		}},
 		{name: "fix: a range stages any key", unit: "TestRangeRefusesAPlanThatWritesALeftKey", unitIn: "harness/sim", edits: []edit{
 			{"kv/replica.stagePiece", "p.Bounds != nil &&", "false &&"},
 		}},

@@ -1048,7 +1048,9 @@ type ChangesQuery struct {
 	// Lists the keys that exist as well, and sets only KeyChange.last, earlier, exists and value. Of the span deletes it lists those that are new and on.
 	Values bool `protobuf:"varint,3,opt,name=values,proto3" json:"values,omitempty"`
 	// With values, it lists every span delete that is new or has been switched, and sets KeyChange.switched_at and off.
-	Switches      bool `protobuf:"varint,3000,opt,name=switches,proto3" json:"switches,omitempty"`
+	Switches bool `protobuf:"varint,3000,opt,name=switches,proto3" json:"switches,omitempty"`
+	// The answer is PageResult.changes instead, with the versions that the fix itself wrote at Page.at. Since cluster version 7.
+	Written       bool `protobuf:"varint,3001,opt,name=written,proto3" json:"written,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1107,6 +1109,13 @@ func (x *ChangesQuery) GetValues() bool {
 func (x *ChangesQuery) GetSwitches() bool {
 	if x != nil {
 		return x.Switches
+	}
+	return false
+}
+
+func (x *ChangesQuery) GetWritten() bool {
+	if x != nil {
+		return x.Written
 	}
 	return false
 }
@@ -1625,12 +1634,13 @@ const file_fix_proto_rawDesc = "" +
 	"exceptions\x18\v \x01(\v2\x17.ebb.v1.TransactionListR\n" +
 	"exceptions\x12\x16\n" +
 	"\x06fenced\x18\f \x01(\bR\x06fenced\x12.\n" +
-	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"k\n" +
+	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"\x86\x01\n" +
 	"\fChangesQuery\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\bR\x05units\x12\x16\n" +
 	"\x06values\x18\x03 \x01(\bR\x06values\x12\x1b\n" +
-	"\bswitches\x18\xb8\x17 \x01(\bR\bswitches\"\x82\x03\n" +
+	"\bswitches\x18\xb8\x17 \x01(\bR\bswitches\x12\x19\n" +
+	"\awritten\x18\xb9\x17 \x01(\bR\awritten\"\x82\x03\n" +
 	"\tKeyChange\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12#\n" +
 	"\x04last\x18\x02 \x01(\v2\x0f.ebb.v1.WritingR\x04last\x12+\n" +

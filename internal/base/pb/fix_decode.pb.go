@@ -273,6 +273,8 @@ func (m *ChangesQuery) decode(data []byte, borrow bool) error {
 			m.Values = d.varint() != 0
 		case 3000:
 			m.Switches = d.varint() != 0
+		case 3001:
+			m.Written = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

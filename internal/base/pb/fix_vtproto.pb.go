@@ -320,6 +320,7 @@ func (m *ChangesQuery) CloneVT() *ChangesQuery {
 	r.Units = m.Units
 	r.Values = m.Values
 	r.Switches = m.Switches
+	r.Written = m.Written
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1291,6 +1292,20 @@ func (m *ChangesQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Written {
+		i--
+		if m.Written {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xbb
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Switches {
 		i--
 		if m.Switches {
@@ -2120,6 +2135,9 @@ func (m *ChangesQuery) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Switches {
+		n += 4
+	}
+	if m.Written {
 		n += 4
 	}
 	n += len(m.unknownFields)

@@ -22,8 +22,8 @@ import (
 var (
 	ledgerSpans = []client.Span{{Start: []byte("a"), End: []byte("m")}}
 	memoSpans   = []client.Span{{Start: []byte("n"), End: []byte("q")}}
-	// Some transactions draw a number from a counter, which repairs leave.
-	counterSpans = []client.Span{client.Key([]byte("i0"))}
+	// Some transactions draw a number from a counter, or stamp a notice. Repairs leave those: see fixes_left_test.go.
+	counterSpans = []client.Span{client.Key([]byte("i0")), client.Prefix([]byte("c1/"))}
 )
 
 // office is a run in which clients keep the books of fixes_model_test.go, damage them and repair them.
@@ -159,7 +159,7 @@ func (o *office) post(ctx context.Context, c *client.Client, tag string) error {
 	_, err := c.WithTag(tag).Update(ctx, toBytes(names), func(read []client.Version) ([]client.Write, error) {
 		writes := o.mean(names, read, o.world.OneIn(20))
 		if draws && len(writes) > 0 {
-			writes = append(writes, client.Add(counterSpans[0].Start, 1))
+			writes = append(writes, o.leftWrite(pick(o.world, leftInLedger...)))
 		}
 		return writes, nil
 	})
@@ -314,6 +314,7 @@ func (o *office) traffic(until time.Duration) *sched.Group {
 	start(20*time.Millisecond, func(ctx context.Context, c *client.Client) error {
 		return o.editMemos(ctx, c, pick(w, "good", "good", "blank"))
 	})
+	start(20*time.Millisecond, o.writeLeft)
 	o.watch(clients, until)
 	return clients
 }
@@ -361,6 +362,9 @@ func (o *office) fixCalmly(plan client.FixPlan) (job client.Rewind) {
 	})
 	if after := o.scan(nil, false); !maps.Equal(after, viewed) || !maps.Equal(after, listed) {
 		o.fail("fix", "%s left %v, but its preview showed %v and listed %v", job.Tag(), after, viewed, listed)
+	}
+	if job.ID != 0 && describeChanges(o.listInPages(job.ID)) != describeChanges(changes) {
+		o.fail("fix", "%s lists %s, and its preview listed %s", job.Tag(), describeChanges(o.listInPages(job.ID)), describeChanges(changes))
 	}
 	if preview.Account.LaterWriters = nil; fmt.Sprint(preview.Account) != fmt.Sprint(job.Fix.Account) {
 		o.fail("fix", "%s has the account %+v, and its preview had %+v", job.Tag(), job.Fix.Account, preview.Account)
@@ -415,7 +419,7 @@ func (o *office) judge() {
 			err = errors.Join(err, fmt.Errorf("%s wrote %s after it had been seen to end", v.Tag, v.key))
 		}
 	}
-	if err = errors.Join(err, o.checkAccounts(), o.checkWatched(all)); err != nil {
+	if err = errors.Join(err, o.checkAccounts(), o.checkWatched(all), o.checkLeft(), o.checkListings(all)); err != nil {
 		o.fail("fix", "%v", err)
 	}
 	if t := o.missed("bad"); t != nil {
@@ -449,6 +453,7 @@ func TestFixesInStorms(t *testing.T) {
 	playOffice(t, *scriptSeeds*tier.Size[uint64](6, 12), randomShape, func(o *office) {
 		w := o.world
 		o.rewinds = o.opts.Seed%2 == 1
+		o.declareLeft()
 		backsUp, erasing := o.opts.Seed%3 == 1, sched.NewGroup(o.driver)
 		if backsUp {
 			o.commits = append(o.commits, int64(o.start))

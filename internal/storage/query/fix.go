@@ -45,7 +45,9 @@ func (p *page) walkOfFix(q *pb.FixQuery) mvcc.Walk {
 }
 
 func (p *page) fix(q *pb.FixQuery) error {
-	if q.Changes != nil {
+	if q.Changes.GetWritten() {
+		return p.fixWritten(q)
+	} else if q.Changes != nil {
 		return p.fixChanges(q)
 	} else if p.request.At < q.Fix.At {
 		return pb.Errorf(pb.Code_UNAVAILABLE, "the range has yet to reach the fix's snapshot")
@@ -126,6 +128,19 @@ func (p *page) listFixed(q *pb.FixQuery, c *mvcc.Cursor, k fixed) {
 	change.Unchanged = change.Rewound && change.Before.Exists == change.After.Exists && bytes.Equal(change.Before.Value, change.After.Value)
 	p.result.Count++
 	p.newChanges(false).add(change)
+}
+
+// fixWritten lists what a fix that committed at the page's timestamp wrote, from its versions alone.
+func (p *page) fixWritten(q *pb.FixQuery) error {
+	return p.eachWritten(q.To, func(c *mvcc.Cursor) bool {
+		if !isOwn(q.Fix, c.Load(c.Newest())) {
+			return true
+		} else if p.full() {
+			return false
+		}
+		p.listFixed(q, c, fixed{FixKey: new(pb.FixKey)})
+		return true
+	}, mvcc.WrittenAt([]int64{p.request.At}))
 }
 
 // newFixKey returns a key with room for its first claim, since most have just one.
