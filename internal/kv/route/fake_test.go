@@ -74,7 +74,7 @@ func run(t *testing.T, seed uint64, ranges int, test func(f *fake)) uint64 {
 	f := &fake{
 		T: t, w: world.New(seed), ctx: context.Background(), down: map[uint32]bool{}, versions: map[string][]*pb.Version{},
 		applied: map[[2]uint64]int64{}, pins: map[string]*pb.Pin{}, retention: 24 * time.Hour, pageRows: 4, lastID: pb.MetaRange,
-		latency: time.Millisecond, version: pb.Version6,
+		latency: time.Millisecond, version: uint32(pb.GateNewest),
 	}
 	f.rt = f.w.NewProcess(&world.Clock{})
 	for n := range uint32(6) {
