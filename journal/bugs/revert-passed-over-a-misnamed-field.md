@@ -12,6 +12,6 @@ The first version also refused an unmatched `--additive` when no `--field` was g
 
 A bit for each name in the ranges' answers would have saved those reads, but needs a new cluster version. Looking from the client would have taken the `history` right.
 
-**Cost.** One more request to each node for each name, and up to a further pass over the chosen keys for a field that few writes changed.
+**Cost.** One more request to each node for each name, and up to a further pass over the chosen keys for a field that few writes changed. On a busy machine, three previews of 300,000 rows took 0.8 to 1.1 s, against 0.8 to 0.9 before. With a second field that only the last row had changed, they took 1.6 to 1.8 s, against 0.7 to 0.8. At 100 rows no difference showed.
 
 **Tests.** `TestRevertStopsAtAFieldThatMatchesNothing`.
