@@ -178,7 +178,7 @@ func (r *Router) redivide(ctx context.Context, p part, refusal *pb.Error) ([]par
 	r.dir.Learn(refusal.Routes...)
 	parts, err := r.divide(ctx, p.spans)
 	if len(parts) == 1 && parts[0].rg.Generation == p.rg.Generation && !sched.Sleep(ctx, r.rt, sched.Jitter(r.rt, probePause)) {
-		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "%s did not answer in time (%s)", describe(p.rg), refusal.Message)
+		return nil, pb.Errorf(pb.Code_UNAVAILABLE, "%s (%s)", unanswered(ctx, describe(p.rg)), refusal.Message)
 	}
 	return parts, err
 }

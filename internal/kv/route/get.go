@@ -158,7 +158,7 @@ func (g *getter) collect(ctx context.Context, at int64) (result *pb.GetResult, l
 				refused, refusals = append(refused, part...), append(refusals, err)
 				return nil
 			case pb.Is(err, pb.Code_WRONG_RANGE) && g.r.outlasts(ctx, now-progressed):
-				return pb.Errorf(pb.Code_UNAVAILABLE, "%s did not answer in time (%v)", describe(rg), err)
+				return pb.Errorf(pb.Code_UNAVAILABLE, "%s (%v)", unanswered(ctx, describe(rg)), err)
 			}
 			return err
 		})

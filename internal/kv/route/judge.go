@@ -132,7 +132,7 @@ func (c *call) fail(e *pb.Error) error {
 	return pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the request may or may not have been applied (%v), and then: %s", c.doubt, e.Message)
 }
 
-// expire is fail for a call that has run out of time. what names whoever should have answered.
+// expire is fail for a call that has run out of time, or has been cancelled. what names whoever should have answered.
 func (c *call) expire(what string) error {
 	code := pb.Code_UNAVAILABLE
 	var reasons []string
@@ -142,8 +142,17 @@ func (c *call) expire(what string) error {
 			code = pb.Code_OVERLOADED
 		}
 	}
-	if len(reasons) == 0 {
-		return c.fail(pb.Errorf(code, "%s did not answer in time", what))
+	message := unanswered(c.ctx, what)
+	if len(reasons) > 0 {
+		message += " (" + strings.Join(reasons, "; ") + ")"
 	}
-	return c.fail(pb.Errorf(code, "%s did not answer in time (%s)", what, strings.Join(reasons, "; ")))
+	return c.fail(pb.Errorf(code, "%s", message))
+}
+
+// unanswered says why a wait for someone has ended.
+func unanswered(ctx context.Context, who string) string {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return "the caller cancelled or hung up while the call waited for " + who
+	}
+	return who + " did not answer in time"
 }

@@ -32,6 +32,10 @@ func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error)
 	}
 	for c.timeLeft() > 0 {
 		if resp, err := c.round(false); resp != nil || err != nil {
+			// A client that has named no key has made no lookup. It needs the nodes' addresses in case its gateway dies.
+			if resp.GetGateway() && req.GetLookup() == nil && len(*r.dir.nodes.Load()) == 0 {
+				r.lookup(c.ctx, &pb.Lookup{}, false)
+			}
 			return resp, err
 		}
 		c.bound()

@@ -3,6 +3,7 @@ package route
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -184,7 +185,7 @@ func (a asking) share(ctx context.Context, s *share) error {
 	}
 	if len(spans) > 0 && left >= many && a.r.outOfTime(ctx) {
 		sched.Sleep(ctx, a.r.rt, lastTry)
-		late := pb.Errorf(pb.Code_UNAVAILABLE, "%d ranges of node %d did not answer in time", left, s.node)
+		late := pb.Errorf(pb.Code_UNAVAILABLE, "%s", unanswered(ctx, fmt.Sprintf("%d ranges of node %d", left, s.node)))
 		return a.Take(Answer{Spans: spans, Range: a.r.dir.find(spans[0].Start).Range(), Err: late, Ranges: left})
 	}
 	return a.apart(ctx, spans)
