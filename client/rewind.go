@@ -119,8 +119,9 @@ func (r Rewind) Committed() bool { return r.At != 0 }
 func (r Rewind) Ended() bool { return r.Phase == Done || r.Phase == Cancelled || r.Phase == Failed }
 
 // Undoable reports whether there is anything to undo: it has committed, and is not a fix that wrote nothing.
+// A restore always can be, since until then it holds its keys against the undos of earlier repairs.
 func (r Rewind) Undoable() bool {
-	return r.Committed() && (r.Fix == nil || r.Partial || r.Fix.Account.Writes() > 0)
+	return r.Committed() && (r.Fix == nil || r.Partial || r.Fix.Account.Writes() > 0 || r.Fix.Plan.Restore != nil)
 }
 
 // Tag returns the tag of the versions that the rewind makes.

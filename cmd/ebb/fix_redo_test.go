@@ -16,19 +16,19 @@ func TestRedoneRepairTakesNoAddBackTwice(t *testing.T) {
 		s.run(repair, order[0])
 		s.run("ebb undo 1 --yes")
 		s.run(repair, order[1])
-		s.exits(2, "ebb undo 2 --dry-run").says("WOULD BE REFUSED", "taken back twice")
-		s.exits(2, "ebb undo 2 --no-preview --yes").says("taken back twice")
+		s.run("ebb undo 2 --dry-run").says("leaves 1 transaction")
+		s.run("ebb undo 2 --no-preview --yes").says("left 1 transaction")
 		s.run("ebb get balance").prints("100\n")
 	}
 }
 
-func TestFixIsRefusedOnceARewindHasCutAnEarlierOne(t *testing.T) {
+func TestFixLeavesAnAddThatAnEarlierOneHasReversed(t *testing.T) {
 	t.Parallel()
 	s, _ := startCluster(t)
 	s.run(`ebb put balance 100; ebb put doc '{"total":1}'; ebb txn --tag v2 put doc '{"total":2}' add balance 5`)
 	const fix = "ebb fix --revert --all --only-tag v2 --yes"
 	s.run("%s; ebb rewind --key doc --yes --to %s", fix, s.now())
-	s.exits(2, fix).says("fix 1 may have reversed", "rewind 2 may have cut")
+	s.run(fix).says("changes nothing", "fix:1")
 	s.run("ebb get balance").prints("100\n")
 	s.run("ebb undo 1 --yes; %s", fix)
 	s.run("ebb get balance; ebb get doc").prints("100\n{\"total\":1}\n")

@@ -102,7 +102,7 @@ func TestRewindThatCutsDoesNotReverseAnAddAgain(t *testing.T) {
 	s.run(`ebb txn put d '{"a":1}' put balance 100; ebb txn --tag v2/bad put d '{"a":2}' add balance 5; ebb add balance 30 --tag other`)
 	s.run("ebb fix --all --only-tag v2/bad --revert --yes")
 	const cut = "ebb rewind --all --dependents cut --yes"
-	s.exits(2, "%s --tag-prefix v2/", cut).says("fix 1 may have reversed")
+	s.run("%s --tag-prefix v2/ >/dev/null; ebb get balance", cut).prints("130\n")
 	s.run("%s --only-tag other >/dev/null; ebb get balance", cut).prints("100\n")
 	s.run("ebb undo 1 --yes >/dev/null; %s --only-tag v2/bad >/dev/null; ebb get balance", cut).prints("100\n")
 }

@@ -10,10 +10,9 @@ func TestRewindDoesNotReverseAnAddThatAFixHasReversed(t *testing.T) {
 	s.run(`ebb txn put balance 100 put invoice/1 '{"total": 0}'; ebb txn --tag fees-v2 put invoice/1 '{"total": 5}' add balance 5`)
 	s.run("ebb add balance 30 --tag other; ebb fix --all --only-tag fees-v2 --revert --yes")
 	for _, part := range []string{"--only-tag fees-v2 --dependents cut", "--tag-prefix fees- --dependents cut", "--only-tag fees-v2 --leave invoice/"} {
-		s.exits(2, "ebb rewind --all %s --dry-run", part).says("WOULD BE REFUSED", "fix 1 may have reversed")
+		s.run("ebb rewind --all %s --dry-run --transactions", part).says("kept", "balance was written at", "fix:1")
+		s.run("ebb rewind --all %s --no-preview --yes >/dev/null; ebb get balance", part).prints("130\n")
 	}
-	s.exits(2, "ebb rewind --all --only-tag fees-v2 --dependents cut --no-preview --yes").says("fix 1 may have reversed")
-	s.run("ebb get balance").prints("130\n")
 
 	s.run("ebb rewind --all --only-tag other --dependents cut --yes")
 	s.run("ebb rewind --all --only-tag fees-v2 --yes")

@@ -42,7 +42,7 @@ func TestUndoDoesNotReverseARestoreThatFoundTheKeysRight(t *testing.T) {
 	for _, repair := range []string{"rewind --all --only-tag bad", "fix --all --only-tag bad --revert", "restore $ROOT/b --all --at latest"} {
 		s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
 		s.run("ebb put a good; ebb put z good; ebb backup run $ROOT/b; ebb put a bad --tag bad; ebb put z bad --tag bad")
-		s.run("ebb %s --yes; ebb restore $ROOT/b --key a --at latest --yes", repair)
+		s.run("ebb %s --yes; ebb restore $ROOT/b --key a --at latest --yes", repair).says("ebb undo 2")
 		s.run("ebb undo 1 --yes; ebb rewinds 3 --transactions").says("kept", "fix:2")
 		s.run("ebb scan --all --json").has("value", "good bad")
 		s.run("ebb undo 2 --yes >/dev/null; ebb undo 1 --yes >/dev/null; ebb get a").prints("bad\n")

@@ -193,7 +193,7 @@ func (a repairCommands) printFixAdvice(ctx context.Context, p *client.FixPreview
 	if outcome.Count(client.Overwritten, client.NoFields) > 0 && p.Plan.Revert != nil {
 		a.printf("What cannot be reverted can be corrected, with --set or a draft.")
 	}
-	if outcome.Count(client.OnlyAdds) > 0 && p.Plan.Revert != nil && !p.Plan.Revert.Cut { // a rewind that cuts would reverse the adds that a fix has
+	if outcome.Count(client.OnlyAdds) > 0 && p.Plan.Revert != nil && !p.Plan.Revert.Cut { // a revert that cuts leaves every add, and its puts then hold those
 		a.printf("A rewind can take back the transactions that only added, unless their keys have been put since. Correct those with a draft. After the fix:\n  %s", a.previewCommand(p.Plan.Choice()))
 	}
 }

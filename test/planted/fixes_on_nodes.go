@@ -60,12 +60,6 @@ func init() {
 		{name: "fix: a write that a rewind took back counts as on", scenario: "TestFixesInStorms", edits: []edit{
 			{"storage/query.readChain", "w.On = w.On || r.query.Tally", "w.On = true"},
 		}},
-		{name: "fix: an undo brings it back after a cut", unit: "TestNoShortSequenceOfRepairsCountsAnAddTwice", unitIn: "harness/sim", edits: []edit{
-			{"cluster/rewind.judge", "case s.effect&restoresFix != 0:", "case false:"},
-		}},
-		{name: "fix: a cut of an earlier fix since the snapshot goes unseen", unit: "TestFixSeesARewindThatCutsAnEarlierFixAfterItHasBegun", unitIn: "harness/sim", edits: []edit{
-			{"storage/query.readChain", "r.unsettled = w.By", "r.unsettled = nil"},
-		}},
 		{name: "fix: a draft's reads are no conditions", scenario: "TestDraftIsPreviewedAsItCommits", edits: []edit{
 			{"cluster/fix.newDraft", "append(named, t.ReadKeys...)", "named"},
 		}},

@@ -68,7 +68,7 @@ func init() {
 		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "allWrites, p.exceptions.xor(p.told))", "allWrites, nil)"),
 		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
 		inCluster("the rule holds only before the fence", "cluster/rewind/last_round.go", "l.plan.Finish(ctx, fenced)", "error(nil)"),
-		inCluster("the discards are not limited", "cluster/rewind/planning.go", "Or(c.plan.Refusal(c.job.MaxDiscards)", "Or(c.plan.Refusal(nil)"),
+		inCluster("the discards are not limited", "cluster/rewind/planning.go", "refusal := c.plan.Refusal(c.job.MaxDiscards)", "refusal := c.plan.Refusal(nil)"),
 		inCluster("a new attempt relies on the old one's pieces", "cluster/rewind/planning.go", "c.plan.Restart()", ""),
 		inCluster("a split leaves exceptions with the left half", "kv/replica.split", "right.add(toRight, piece)", "s.add(toLeft, piece)"),
 		fault{name: "repair: a crash after a split forgets the last rewind", unit: "TestACrashJustAfterASplitLosesNoState", unitIn: "kv/replica", edits: []edit{

@@ -2431,8 +2431,9 @@ type PlanQuery struct {
 	LoweredNumbers bool `protobuf:"varint,1200,opt,name=lowered_numbers,json=loweredNumbers,proto3" json:"lowered_numbers,omitempty"`
 	// The answer is instead one lowered number without a key, if the rule may take back a deletion that a key now ends in. Since cluster version 6.
 	Revival bool `protobuf:"varint,1201,opt,name=revival,proto3" json:"revival,omitempty"`
-	// With writes, as in ChainsQuery.
+	// With writes, these are as in ChainsQuery.
 	Rulings       []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
+	Ties          bool      `protobuf:"varint,3201,opt,name=ties,proto3" json:"ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2612,6 +2613,13 @@ func (x *PlanQuery) GetRulings() []*Ruling {
 		return x.Rulings
 	}
 	return nil
+}
+
+func (x *PlanQuery) GetTies() bool {
+	if x != nil {
+		return x.Ties
+	}
+	return false
 }
 
 // WritesQuery names transactions that committed from first to last.
@@ -2962,7 +2970,9 @@ type ChainsQuery struct {
 	// are then the timestamp up to which the key has been sent. It needs cluster version 6.
 	Abridged bool `protobuf:"varint,733,opt,name=abridged,proto3" json:"abridged,omitempty"`
 	// For an undo. It needs cluster version 7.
-	Rulings       []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
+	Rulings []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
+	// The page also ties each add to the one by which a fix has reversed it: see chain.Tie. It needs cluster version 7.
+	Ties          bool `protobuf:"varint,3201,opt,name=ties,proto3" json:"ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3177,6 +3187,13 @@ func (x *ChainsQuery) GetRulings() []*Ruling {
 		return x.Rulings
 	}
 	return nil
+}
+
+func (x *ChainsQuery) GetTies() bool {
+	if x != nil {
+		return x.Ties
+	}
+	return false
 }
 
 // Ruling is what a rewind or a restore has asked of some keys, since the job that an undo is about. The undo must not go against it.
@@ -5030,7 +5047,7 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\bR\bestimate\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xd2\x06\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xe7\x06\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -5058,7 +5075,8 @@ const file_data_proto_rawDesc = "" +
 	"\bcounters\x18\x97\x01 \x01(\bR\bcounters\x12(\n" +
 	"\x0flowered_numbers\x18\xb0\t \x01(\bR\x0eloweredNumbers\x12\x19\n" +
 	"\arevival\x18\xb1\t \x01(\bR\arevival\x12)\n" +
-	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulings\"K\n" +
+	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulings\x12\x13\n" +
+	"\x04ties\x18\x81\x19 \x01(\bR\x04ties\"K\n" +
 	"\aFormat1\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bREVIVALS\x10\x01\x12\x13\n" +
@@ -5085,7 +5103,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xd8\x06\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xed\x06\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -5115,7 +5133,8 @@ const file_data_proto_rawDesc = "" +
 	"\x11span_deletes_from\x18\xdb\x05 \x01(\x03R\x0fspanDeletesFrom\x12/\n" +
 	"\x13span_deletes_before\x18\xdc\x05 \x01(\x03R\x11spanDeletesBefore\x12\x1b\n" +
 	"\babridged\x18\xdd\x05 \x01(\bR\babridged\x12)\n" +
-	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulingsJ\x06\b\xc5\x02\x10\xc6\x02\"\xca\x01\n" +
+	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulings\x12\x13\n" +
+	"\x04ties\x18\x81\x19 \x01(\bR\x04tiesJ\x06\b\xc5\x02\x10\xc6\x02\"\xca\x01\n" +
 	"\x06Ruling\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +

@@ -639,6 +639,8 @@ func (m *PlanQuery) decode(data []byte, borrow bool) error {
 			m.Revival = d.varint() != 0
 		case 3200:
 			d.check(appendNew(&m.Rulings).decode(d.delimited(), borrow))
+		case 3201:
+			m.Ties = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -790,6 +792,8 @@ func (m *ChainsQuery) decode(data []byte, borrow bool) error {
 			m.Abridged = d.varint() != 0
 		case 3200:
 			d.check(appendNew(&m.Rulings).decode(d.delimited(), borrow))
+		case 3201:
+			m.Ties = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

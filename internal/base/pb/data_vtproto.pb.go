@@ -715,6 +715,7 @@ func (m *PlanQuery) CloneVT() *PlanQuery {
 	r.Counters = m.Counters
 	r.LoweredNumbers = m.LoweredNumbers
 	r.Revival = m.Revival
+	r.Ties = m.Ties
 	if rhs := m.Exceptions; rhs != nil {
 		tmpContainer := make([]*Exceptions, len(rhs))
 		for k, v := range rhs {
@@ -861,6 +862,7 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.SpanDeletesFrom = m.SpanDeletesFrom
 	r.SpanDeletesBefore = m.SpanDeletesBefore
 	r.Abridged = m.Abridged
+	r.Ties = m.Ties
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3427,6 +3429,20 @@ func (m *PlanQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Ties {
+		i--
+		if m.Ties {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.Rulings) > 0 {
 		for iNdEx := len(m.Rulings) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Rulings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3949,6 +3965,20 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Ties {
+		i--
+		if m.Ties {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.Rulings) > 0 {
 		for iNdEx := len(m.Rulings) - 1; iNdEx >= 0; iNdEx-- {
@@ -6693,6 +6723,9 @@ func (m *PlanQuery) SizeVT() (n int) {
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Ties {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6885,6 +6918,9 @@ func (m *ChainsQuery) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Ties {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n

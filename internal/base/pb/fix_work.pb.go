@@ -489,8 +489,11 @@ type FixComponent struct {
 	Transactions []byte `protobuf:"bytes,1,opt,name=transactions,proto3" json:"transactions,omitempty"`
 	First        int64  `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	// The fix's writes, packed, and how many it has in all.
-	Writes        []byte `protobuf:"bytes,3,opt,name=writes,proto3" json:"writes,omitempty"`
-	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Writes []byte `protobuf:"bytes,3,opt,name=writes,proto3" json:"writes,omitempty"`
+	Count  uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	// If it has several transactions: for each of its adds, a count and then the transactions whose adds that reverses, 8 bytes each.
+	// A node of release 0.6.0 leaves it out, and the fix's versions then say that they do not list those.
+	Reversed      []byte `protobuf:"bytes,3200,opt,name=reversed,proto3" json:"reversed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +554,13 @@ func (x *FixComponent) GetCount() uint32 {
 		return x.Count
 	}
 	return 0
+}
+
+func (x *FixComponent) GetReversed() []byte {
+	if x != nil {
+		return x.Reversed
+	}
+	return nil
 }
 
 type FixResult struct {
@@ -722,12 +732,13 @@ const file_fix_work_proto_rawDesc = "" +
 	"\achanged\x18\b \x03(\fR\achanged\x12\x18\n" +
 	"\arefresh\x18\t \x01(\bR\arefresh\x12+\n" +
 	"\x06backup\x18\n" +
-	" \x01(\v2\x13.ebb.v1.FoundBackupR\x06backup\"v\n" +
+	" \x01(\v2\x13.ebb.v1.FoundBackupR\x06backup\"\x93\x01\n" +
 	"\fFixComponent\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x16\n" +
 	"\x06writes\x18\x03 \x01(\fR\x06writes\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xe5\x02\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x1b\n" +
+	"\breversed\x18\x80\x19 \x01(\fR\breversed\"\xe5\x02\n" +
 	"\tFixResult\x12,\n" +
 	"\aaccount\x18\x01 \x01(\v2\x12.ebb.v1.FixAccountR\aaccount\x12\"\n" +
 	"\x04open\x18\x02 \x03(\v2\x0e.ebb.v1.FixKeyR\x04open\x12\x1e\n" +

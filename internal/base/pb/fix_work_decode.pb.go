@@ -151,6 +151,8 @@ func (m *FixComponent) decode(data []byte, borrow bool) error {
 			m.Writes = d.bytes()
 		case 4:
 			m.Count = uint32(d.varint())
+		case 3200:
+			m.Reversed = d.bytes()
 		default:
 			d.unknown(&m.unknownFields)
 		}

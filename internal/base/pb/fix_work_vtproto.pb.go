@@ -227,6 +227,11 @@ func (m *FixComponent) CloneVT() *FixComponent {
 		copy(tmpBytes, rhs)
 		r.Writes = tmpBytes
 	}
+	if rhs := m.Reversed; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Reversed = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -785,6 +790,17 @@ func (m *FixComponent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Reversed) > 0 {
+		i -= len(m.Reversed)
+		copy(dAtA[i:], m.Reversed)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reversed)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Count != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
 		i--
@@ -1145,6 +1161,10 @@ func (m *FixComponent) SizeVT() (n int) {
 	}
 	if m.Count != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
+	}
+	l = len(m.Reversed)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n

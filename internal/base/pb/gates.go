@@ -57,6 +57,8 @@ const (
 	GateClearSeen Gate = Version7
 	// GateRulings is for ChainsQuery.rulings and Account.ruled. It would let an undo reverse a later rewind.
 	GateRulings Gate = Version7
+	// GateReversals is for ChainsQuery.ties. It would let a repair take back an add that a fix has reversed.
+	GateReversals Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

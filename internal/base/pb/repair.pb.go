@@ -168,7 +168,7 @@ type Account struct {
 	// Those of outside, or for an undo of cut, that may be whole after all: the history that would show it is gone.
 	// It is 0 below cluster version 3.
 	Unchecked uint64 `protobuf:"varint,13,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
-	// The undo heeded some rulings, and so must a listing of it. One that was made below cluster version 7 did not.
+	// The plan heeded rulings and ties, and so must a listing of it. One that was made below cluster version 7 did not.
 	Ruled         bool `protobuf:"varint,3200,opt,name=ruled,proto3" json:"ruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -21,6 +21,9 @@ type balance struct {
 	// sum has a link for each of components. If shrunk is set, some of those may no longer go.
 	sum        sum
 	components []txnRef
+	// reversed has the entries of those components that have several transactions. unlisted says that a worker has left some out.
+	reversed map[txnRef][]byte
+	unlisted bool
 	// holds has its number, if that is known.
 	holds                  *pb.KeyChange
 	known, changed, shrunk bool
@@ -29,7 +32,8 @@ type balance struct {
 // Bytes that a balance takes beside its key, and for each link.
 const balanceBytes, linkBytes = 320, 24
 
-func (bs *balances) add(key []byte, component txnRef, link chain.Link) {
+// add is given the transactions whose adds the link reverses, unless that is only its unit.
+func (bs *balances) add(key []byte, component txnRef, link chain.Link, adders []uint64) *balance {
 	b := bs.byKey[string(key)]
 	if b == nil {
 		if b = (&balance{key: bytes.Clone(key)}); bs.byKey == nil {
@@ -39,7 +43,27 @@ func (bs *balances) add(key []byte, component txnRef, link chain.Link) {
 	}
 	b.sum.add(link)
 	b.components, bs.bytes = append(b.components, component), bs.bytes+linkBytes
+	if len(adders) > 0 && b.reversed == nil {
+		b.reversed = map[txnRef][]byte{}
+	}
+	for _, txn := range adders {
+		if bs.bytes += 2 * linkBytes; txn != link.Unit {
+			b.reversed[component] = chain.AppendReversed(b.reversed[component], link.Unit, txn)
+		}
+	}
 	bs.change(b, false)
+	return b
+}
+
+// ending returns the entries that follow its links.
+func (b *balance) ending() (entries []byte) {
+	for i := 0; i < len(b.components) && len(b.reversed) > 0; i++ {
+		entries = append(entries, b.reversed[b.components[i]]...)
+	}
+	if b.unlisted {
+		return entries
+	}
+	return chain.EndLinks(entries, true)
 }
 
 // change notes that a balance must be staged again, and whether one of its components has gone.
@@ -96,7 +120,7 @@ func (bs *balances) stage(ctx context.Context, s *stager) error {
 		if len(b.components) == 0 {
 			s.retract(b.key)
 		} else {
-			s.addTo(b.key, b.holds, &b.sum)
+			s.addTo(b.key, b.holds, &b.sum, b.ending())
 		}
 		if err := s.flushIfFull(ctx); err != nil {
 			return err

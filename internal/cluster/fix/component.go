@@ -35,6 +35,8 @@ type componentKey struct {
 	amount int64
 	// claims counts the members' writes to it.
 	claims int
+	// adders are the members that added to it, if the component has several.
+	adders []uint64
 }
 
 // shared reports whether a key's fate may depend on other keys. That never changes. The others need no memory between rounds.
@@ -56,7 +58,7 @@ func (g *component) lead() componentKey {
 	return g.keys[slices.IndexFunc(g.keys, func(k componentKey) bool { return k.put })]
 }
 
-// write returns what the component does to the key. It adds even if the amounts cancel out, so that the record shows that adds were reversed.
+// write returns what the component does to the key. It adds even if the amounts cancel out, so that the key shows which adds were reversed.
 func (k componentKey) write() write {
 	w := write{key: k.name, kind: kindOf(k.exists), claims: k.claims, size: k.size}
 	if !k.put {
@@ -87,9 +89,22 @@ func (g *component) wire() *pb.FixComponent {
 	wire := &pb.FixComponent{Transactions: slices.Clone(g.members), First: g.first, Count: uint32(len(g.keys)), Writes: make([]byte, 0, 64)}
 	var before []byte
 	for _, k := range g.keys {
-		wire.Writes, before = k.write().append(wire.Writes, before), k.name
+		if wire.Writes, before = k.write().append(wire.Writes, before), k.name; !k.put && len(k.adders) > 0 {
+			wire.Reversed = binary.AppendUvarint(wire.Reversed, uint64(len(k.adders)))
+			for _, txn := range k.adders {
+				wire.Reversed = binary.LittleEndian.AppendUint64(wire.Reversed, txn)
+			}
+		}
 	}
 	return wire
+}
+
+// cutAdders reads those of the next add from pb.FixComponent.Reversed.
+func cutAdders(in *rows.Fields) (adders []uint64) {
+	for n := in.Uvarint(); n > 0 && !in.Malformed; n-- {
+		adders = append(adders, binary.LittleEndian.Uint64(in.Fixed(8)))
+	}
+	return adders
 }
 
 // unitOf names a component, by its least member.

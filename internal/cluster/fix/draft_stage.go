@@ -138,7 +138,7 @@ func (d *draftPlan) stage(ctx context.Context, p *pass) error {
 				effect := k.effect(d.stays)
 				s.put(k.key, effect.Value, effect.Kind == pb.Write_PUT, sum.links)
 			case len(sum.links) > 0:
-				s.addTo(k.key, d.numbers[k], sum)
+				s.addTo(k.key, d.numbers[k], sum, chain.EndLinks(nil, false))
 			case p.since != 0:
 				s.retract(k.key)
 			}

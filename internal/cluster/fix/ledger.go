@@ -161,7 +161,7 @@ func (l *ledger) enter(g *component) unstagedComponent {
 		if k.put {
 			u.puts, u.bytes = u.puts+1, u.bytes+int32(k.size)
 		} else {
-			l.balances.add(k.name, g.ref, chain.Link{Unit: g.members.Hash(0), Count: uint32(len(g.keys)), Amount: k.write().amount})
+			l.balances.add(k.name, g.ref, chain.Link{Unit: g.members.Hash(0), Count: uint32(len(g.keys)), Amount: k.write().amount}, k.adders)
 		}
 	}
 	return u

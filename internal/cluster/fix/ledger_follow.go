@@ -8,6 +8,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/rows"
 )
 
 // A key that has changed is read again, and then
@@ -32,10 +33,12 @@ func (l *ledger) add(g *pb.FixComponent) {
 		l.table.addRow(txnRow{id: members.Hash(i), claims: recordRef(len(l.given)), component: ref, is: given | grouped})
 	}
 	l.table.row(ref).is |= going
-	l.given, l.apart = append(l.given, g), l.apart+int64(givenBytes+len(g.Writes)+len(g.Transactions))
+	l.given, l.apart = append(l.given, g), l.apart+int64(givenBytes+len(g.Writes)+len(g.Transactions)+len(g.Reversed))
+	reversed := rows.Fields{Rest: g.Reversed}
 	for w := range writesOf(g) {
 		if w.kind == pb.Write_ADD {
-			l.balances.add(w.key, ref, linkOf(g, w.amount))
+			b := l.balances.add(w.key, ref, linkOf(g, w.amount), cutAdders(&reversed))
+			b.unlisted = b.unlisted || members.Len() > 1 && len(g.Reversed) == 0
 		}
 	}
 }

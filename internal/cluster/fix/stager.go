@@ -76,10 +76,10 @@ func (s *sum) fits(k *pb.KeyChange) bool {
 	return !k.GetText() && chain.Size(k.GetNumber()) < 1<<63-s.size
 }
 
-// addTo stages a sum that fits.
-func (s *stager) addTo(key []byte, k *pb.KeyChange, sum *sum) {
+// addTo stages a sum that fits, with some entries after its links.
+func (s *stager) addTo(key []byte, k *pb.KeyChange, sum *sum, ending []byte) {
 	v := s.by
-	v.Exists, v.Value, v.Added, v.Amount, v.Links = true, keys.AppendNumber(nil, k.GetNumber()+sum.amount), true, sum.amount, sum.links
+	v.Exists, v.Value, v.Added, v.Amount, v.Links = true, keys.AppendNumber(nil, k.GetNumber()+sum.amount), true, sum.amount, slices.Concat(sum.links, ending)
 	s.add(key, &v)
 }
 

@@ -196,7 +196,12 @@ func (t *table) load(g *component, n txnRef) {
 	*g = component{ref: n, members: g.members[:0], keys: g.keys[:0], first: t.row(n).at}
 	take := func(r *txnRow) {
 		g.members, g.first = g.members.Append(r.id, r.at), min(g.first, r.at)
-		t.eachClaim(r, func(k componentKey, _ []byte) { g.keys = append(g.keys, k) })
+		t.eachClaim(r, func(k componentKey, _ []byte) {
+			if !k.put && len(t.others[n]) > 0 {
+				k.adders = []uint64{r.id}
+			}
+			g.keys = append(g.keys, k)
+		})
 	}
 	take(t.row(n))
 	for _, other := range t.others[n] {
@@ -208,6 +213,7 @@ func (t *table) load(g *component, n txnRef) {
 	for _, k := range g.keys[1:] {
 		if last := &merged[len(merged)-1]; last.record == k.record {
 			last.put, last.amount, last.claims = last.put || k.put, last.amount+k.amount, last.claims+1
+			last.adders = append(last.adders, k.adders...)
 		} else {
 			merged = append(merged, k)
 		}

@@ -22,7 +22,7 @@ type ledger struct {
 	fold  *folded
 	steps []step
 	long  bool
-	// put says that it has a write that is no add.
+	// put says that it has a write that is no add, or an add that is held or tied.
 	put bool
 	// gone says that one of its writes is surely switched off.
 	gone bool
@@ -142,7 +142,7 @@ func (l *ledger) note(kind chain.Kind, number int64) {
 // follow takes a key's next write, whose fate node n decides. Unless it is new, the graph has its edges already.
 func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 	s := step{at: w.At, number: w.Number, node: n, kind: w.Kind, role: w.Role, recent: recent, moved: l.moved}
-	l.put = l.put || w.Kind != chain.Add
+	l.put = l.put || w.Kind != chain.Add || w.Overruled()
 	if w.Overruled() {
 		p.link(root, n, p.prefixOf(l))
 	}

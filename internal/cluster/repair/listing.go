@@ -109,7 +109,7 @@ func (p *Plan) whereToList(ctx context.Context, page []transaction) (switched, l
 func (p *Plan) askWrites(stretch *pb.Span, found []named, left bool) *pb.PlanQuery {
 	var listed, marks []uint64
 	var exceptions []chain.Exception
-	q := &pb.PlanQuery{To: p.To, Rule: p.outward.narrow(p.Rule), Rulings: p.rulings.within(stretch)}
+	q := &pb.PlanQuery{To: p.To, Rule: p.outward.narrow(p.Rule), Rulings: p.rulings.within(stretch), Ties: p.rulings.heeded}
 	for _, n := range found {
 		if n.exception {
 			exceptions = append(exceptions, n.transaction.exception())

@@ -148,6 +148,8 @@ type Spec struct {
 	Rule         *pb.Rule
 	// Fix is set in the spec of a fix, which another package plans.
 	Fix *pb.Fix
+	// Lists says that the plan is for a listing, which may be of a rewind that has committed.
+	Lists bool
 	// Later, if set, returns the rewinds that committed in (after, upTo] or still may, with all their spans.
 	Later func(ctx context.Context, after, upTo int64) ([]*pb.Job, error)
 }

@@ -77,7 +77,7 @@ func (p *Plan) eachPage(ctx context.Context, r Reading, q *pb.ChainsQuery, take 
 			query.SpanDeleteSieve, query.CensusLimit = q.SpanDeleteSieve, q.CensusLimit
 			query.FoldAdds, query.MayCut = q.Since == 0 && !q.Tally, q.Since == 0 && !q.Tally && last == nil
 			if !q.Tally {
-				query.Rulings = p.rulings.within(keys.Hull(rest))
+				query.Rulings, query.Ties = p.rulings.within(keys.Hull(rest)), p.rulings.heeded && !q.Locate
 			}
 			query.Dates = q.Rule.GetUndoes() != 0 && p.Later != nil
 			if query.PagesSpanDeletes, query.SpanDeletesFrom = true, q.SpanDeletesFrom; query.Skip > 0 {
@@ -187,6 +187,15 @@ func (p *Plan) takeChains(part *part, q *pb.ChainsQuery, page *chain.Page) error
 		head := &page.Chains[c]
 		if head.Form&chain.Stale != 0 {
 			return ErrStale
+		}
+		if head.Form&chain.Tied != 0 {
+			for ; next+1 < head.End; next += 2 {
+				p.link(p.unit(&page.Writes[next], head.Key), p.unit(&page.Writes[next+1], head.Key), p.prefixes.of(head.Key))
+			}
+			if l := p.byKey[string(head.Key)]; l != nil {
+				l.put = true
+			}
+			continue
 		}
 		l, passing := p.open(head), head.Form&chain.Passing != 0
 		if p.cuts || p.outward.suspects != nil {

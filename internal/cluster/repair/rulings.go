@@ -28,6 +28,8 @@ type rulings struct {
 	// inForce is as of the last Advance, in commit order. records has what Records.List returned last.
 	inForce []*pb.Ruling
 	records []*pb.Job
+	// heeded says that the plan heeds them, and the ties between adds. It does unless it is of a time below cluster version 7.
+	heeded bool
 	// ruledAt is the timestamp of that Advance.
 	ruledAt int64
 	// made has the ruling of each job that has been looked at, or nil if it has none.
@@ -48,20 +50,31 @@ func (r *rulings) apply(p *Plan) bool {
 
 // advance finds the rulings as of a timestamp. It returns ErrStale if they differ for keys that the plan has read.
 func (r *rulings) advance(ctx context.Context, p *Plan, at int64) (err error) {
-	if !r.apply(p) {
-		return nil
-	} else if r.records, err = p.env.Records.List(ctx, r.records); err != nil {
-		return err
+	if r.apply(p) || p.Lists && p.Rule.Selective() && p.env.Records != nil {
+		if r.records, err = p.env.Records.List(ctx, r.records); err != nil {
+			return err
+		}
 	}
-	now, err := r.asOf(ctx, p, at, nil)
-	if err != nil {
-		return err
-	} else if r.ruledAt != 0 && r.differ(p, now) {
+	heededNone := func(job *pb.Job) bool {
+		return job.At == at+1 && job.To == p.To && job.Fix == nil && !job.Account.GetRuled()
+	}
+	if p.Lists && slices.ContainsFunc(r.records, heededNone) {
+		r.ruledAt = at
+		return nil
+	}
+	var now []*pb.Ruling
+	if r.apply(p) {
+		if now, err = r.asOf(ctx, p, at, nil); err != nil {
+			return err
+		}
+	}
+	heeds := p.Rule.Selective() && (p.env.Policy == nil || p.env.Policy().Allows(pb.GateReversals))
+	if r.ruledAt != 0 && (heeds != r.heeded || r.differ(p, now)) {
 		return ErrStale
 	} else if len(now) > 0 && p.env.Policy != nil {
 		err = p.env.Policy().Require(pb.GateRulings, "an undo beneath a later rewind or restore of the same keys")
 	}
-	r.inForce, r.ruledAt = now, at
+	r.inForce, r.heeded, r.ruledAt = now, heeds, at
 	return err
 }
 
@@ -113,8 +126,6 @@ func (r *rulings) asOf(ctx context.Context, p *Plan, at int64, next *pb.Job) (fo
 	seen := map[*pb.Job]bool{}
 	for _, job := range r.records {
 		switch {
-		case job.At == at+1 && job.Undoes != 0 && job.To == p.To && !job.Account.GetRuled(): // the plan is for a listing of that undo, which heeded none
-			return nil, nil
 		case job.At == undone && (p.Rule.Undoes != 0 || job.Id == p.undoneFix()):
 			first, _ := r.firstOfLine(job)
 			seen[first] = true

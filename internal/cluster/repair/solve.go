@@ -32,7 +32,7 @@ func (p *Plan) Solve(ctx context.Context) error {
 		return err
 	}
 	p.scratch = ledger{} // a long chain may have made it large
-	p.account, p.described, p.unchecked = &pb.Account{Ruled: len(p.rulings.inForce) > 0}, described{}, 0
+	p.account, p.described, p.unchecked = &pb.Account{Ruled: p.rulings.heeded}, described{}, 0
 	holding, err := p.findExceptions()
 	if err != nil {
 		return err

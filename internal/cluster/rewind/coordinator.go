@@ -63,8 +63,6 @@ type coordinator struct {
 	fix     *fixing
 	counted counted
 	unseen  unseen
-	// objection is what the fixes had against the job in its latest round.
-	objection objection
 	// interrupt ends the planning or the fencing under way.
 	interrupt atomic.Pointer[context.CancelFunc]
 

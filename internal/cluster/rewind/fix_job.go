@@ -1,7 +1,6 @@
 package rewind
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,21 +68,14 @@ func (c *coordinator) stageFix(ctx context.Context) error {
 		err, f.expired = errPlanExpired, f.expired+1
 	}
 	if err == nil {
-		err = c.untilQuick(ctx, func() error {
-			var rivalled error
-			checking := sched.NewGroup(c.rt) // beside the reading, so that it adds no round trip
-			checking.Go(func() { rivalled = c.checkRivals(ctx) })
-			err := f.staging.Advance(ctx, c.cfg.Clock.Stamp(), f.staging.Watched, false)
-			checking.Wait()
-			return cmp.Or(err, rivalled)
-		})
+		err = c.untilQuick(ctx, func() error { return f.staging.Advance(ctx, c.cfg.Clock.Stamp(), f.staging.Watched, false) })
 	}
 	c.steps.Lap("follow")
 	return c.voiding(err)
 }
 
 func (c *coordinator) beginStagingFix(ctx context.Context) error {
-	if err := c.checkRivals(ctx); err != nil {
+	if err := c.checkOldRanges(ctx); err != nil {
 		return err
 	}
 	if c.counted.rounds > 0 {

@@ -50,7 +50,7 @@ func (p *previews) answerFix(ctx context.Context, req *pb.PreviewRewind) (result
 		result.Page, err = plan.Changes(ctx, stored, req.GetChanges())
 	default:
 		if result, err = p.lowered(ctx, req, keys.Union(req.Spans, req.Leave)); err == nil {
-			result.Fix, result.Refusal = plan.Account, cmp.Or(result.Refusal, p.previewReversedAdds(ctx, named).refusal)
+			result.Fix, result.Refusal = plan.Account, cmp.Or(result.Refusal, p.previewOldRanges(ctx, req))
 		}
 	}
 	return result, err

@@ -188,17 +188,22 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 // follow brings the plan up to the present, and returns any refusal.
 func (c *coordinator) follow(ctx context.Context) error {
 	c.cfg.Clock.Forward(max(c.plan.At(), c.job.To))
-	var lowered, unlisted error
-	at, checking := c.cfg.Clock.Now(), sched.NewGroup(c.rt) // beside the plan, so that they add no round trip
-	checking.Go(func() { unlisted = c.checkReversedAdds(ctx) })
+	if err := c.checkOldRanges(ctx); err != nil {
+		if pb.Is(err, pb.Code_REFUSED) { // the plan may have no account yet
+			c.dropPlan()
+		}
+		return err
+	}
+	var lowered error
+	at, checking := c.cfg.Clock.Now(), sched.NewGroup(c.rt) // beside the plan, so that it adds no round trip
 	err := c.plan.Advance(ctx, at)
-	if checking.Wait(); err == nil {
+	if err == nil {
 		c.numbers.Harmless = repair.Harmless(c.plan)
 		checking.Go(func() { lowered = c.checkNumbers(ctx, at) })
 	}
 	err = c.solve(ctx, err)
-	if checking.Wait(); err != nil || lowered != nil || unlisted != nil {
-		return cmp.Or(c.voidingAudit(err), lowered, unlisted)
+	if checking.Wait(); err != nil || lowered != nil {
+		return cmp.Or(c.voidingAudit(err), lowered)
 	}
 	return c.checkDiscarded(ctx, at)
 }
@@ -251,7 +256,7 @@ func (c *coordinator) solve(ctx context.Context, err error) error {
 	if c.plan.AwaitsMending() && c.waitsForMending() {
 		return errMending
 	}
-	if refusal := cmp.Or(c.plan.Refusal(c.job.MaxDiscards), c.objection.to(c.plan.Account())); refusal != nil {
+	if refusal := c.plan.Refusal(c.job.MaxDiscards); refusal != nil {
 		return refusal
 	}
 	return c.refuseDrift()

@@ -196,7 +196,7 @@ func (p *previews) answer(ctx context.Context, req *pb.PreviewRewind) (*pb.Previ
 }
 
 func (p *previews) specFor(req *pb.PreviewRewind) repair.Spec {
-	return repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later}
+	return repair.Spec{Spans: req.Spans, Leave: req.Leave, To: req.To, Rule: req.Rule, Later: p.later, Lists: req.GetTransactions() != nil || req.GetSearch() != nil}
 }
 
 // withKept calls use with the place of a question's plan.
@@ -272,7 +272,7 @@ func (p *previews) describe(ctx context.Context, req *pb.PreviewRewind, plan *re
 		summing.Go(func() { summary, unsummed = plan.Summary(ctx) })
 	}
 	if result.Refusal == nil {
-		result.Refusal = p.previewReversedAdds(ctx, plan.Spec).to(result.Account)
+		result.Refusal = p.previewOldRanges(ctx, req)
 	}
 	err := p.noteOldHistory(ctx, req, result)
 	summing.Wait()

@@ -81,14 +81,6 @@ func lostJob(seen *pb.RewindCommit, requested int64) *pb.Job {
 	return job
 }
 
-// assumeWorstOfLost makes a fix whose plan is lost pass for a revert of all writes before it. The record must not be stored again.
-func assumeWorstOfLost(job *pb.Job) {
-	if job.Reason == lostFix && job.SpanCount == 0 && job.At != 0 {
-		job.Spans, job.SpanCount, job.Rule = []*pb.Span{keys.All()}, 1, &pb.Rule{Filter: &pb.Filter{Until: job.At}}
-		job.Fix = &pb.Fix{Job: job.Id, At: job.At, Source: &pb.Fix_Revert{Revert: new(pb.FixRevert)}}
-	}
-}
-
 // mayMiss reports whether some keys that are about to be rebuilt may lack a job's commit.
 func mayMiss(gaps []*pb.Gap, job *pb.Job, at int64) bool {
 	allKnown := job.SpanCount > 0 && uint64(len(job.Spans)) == job.SpanCount

@@ -108,7 +108,7 @@ func (s *Store) accountFor(j *Job, concerned func(*write) bool, m marks) {
 func (s *Store) holders(j *Job, w *write, m marks) (txns []*Txn) {
 	chain := s.chains[w.Key]
 	for _, x := range chain[slices.Index(chain, w)+1:] { // a fix's adds share their timestamp
-		if j.leavesOn(x) && m.builds(x) {
+		if j.leavesOn(x) && (m.builds(x) || slices.Contains(x.opposes, w)) {
 			txns = append(txns, x.unit.Txn)
 		}
 	}

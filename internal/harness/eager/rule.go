@@ -69,14 +69,17 @@ func (j *Job) switchedKeys() []string {
 
 // keep returns the bad transactions on which no staying one builds.
 func keep(groups [][]*write, bad func(*write) bool, m marks) set {
-	off, built := set{}, map[string]bool{}
+	off, opposed, built := set{}, set{}, map[string]bool{}
 	for _, writes := range slices.Backward(groups) {
-		goes := !slices.ContainsFunc(writes, func(w *write) bool { return !bad(w) || w.Op != pass && built[w.Key] })
+		goes := !slices.ContainsFunc(writes, func(w *write) bool { return !bad(w) || opposed[w] || w.Op != pass && built[w.Key] })
 		for _, w := range writes {
 			if goes {
 				off[w] = true
 			} else if m.builds(w) {
 				built[w.Key] = true
+			}
+			for _, x := range w.opposes {
+				opposed[x] = opposed[x] || !goes
 			}
 		}
 	}
@@ -87,7 +90,9 @@ func keep(groups [][]*write, bad func(*write) bool, m marks) set {
 func undo(groups [][]*write, bad func(*write) bool, m marks) set {
 	off, gone := set{}, map[string]bool{}
 	for _, writes := range groups {
-		if bad(writes[0]) || slices.ContainsFunc(writes, func(w *write) bool { return m.builds(w) && gone[w.Key] }) {
+		if bad(writes[0]) || slices.ContainsFunc(writes, func(w *write) bool {
+			return m.builds(w) && gone[w.Key] || slices.ContainsFunc(w.opposes, func(x *write) bool { return off[x] })
+		}) {
 			for _, w := range writes {
 				off[w], gone[w.Key] = true, gone[w.Key] || w.Op != pass
 			}
@@ -154,7 +159,7 @@ func (s *Store) planUndo(j *Job) {
 	m := s.untilReplayed(j, func(m marks) {
 		j.on = set{}
 		for _, writes := range groups {
-			if !slices.ContainsFunc(writes, func(w *write) bool { return later(w) || s.barred(j, w, m) }) {
+			if !slices.ContainsFunc(writes, func(w *write) bool { return later(w) || s.barred(j, w, m) || s.takesTwice(j, w) }) {
 				for _, w := range writes {
 					j.on[w] = true
 				}
@@ -205,6 +210,13 @@ func (j *Job) asksFor(w *write) bool {
 // tears reports whether an undo that switched w would part it from x, which a later rewind has switched the same way.
 func (j *Job) tears(x, w *write) bool {
 	return j.Undoes != nil && x.on() == w.on() && x.on() != x.onAt(j.Undoes.At)
+}
+
+// takesTwice reports whether a revert's add would come back to take back one that no longer counts.
+func (s *Store) takesTwice(j *Job, w *write) bool {
+	return slices.ContainsFunc(w.opposes, func(x *write) bool {
+		return !j.leavesOn(x) || slices.ContainsFunc(s.chains[w.Key], func(other *write) bool { return j.leavesOn(other) && slices.Contains(other.opposes, x) })
+	})
 }
 
 // barred reports whether a write cannot return: a later one that is on builds on its key, or it would

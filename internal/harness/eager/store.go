@@ -70,6 +70,8 @@ type Txn struct {
 	Alone bool
 	// Fix says that it is one of a fix's. Those share a timestamp, and their adds to one key share a version.
 	Fix bool
+	// Reverts has the transactions that a fix's takes out. Each of its adds is the opposite of theirs to the same key.
+	Reverts []*Txn `json:"-"`
 }
 
 // Version is what a key holds from a timestamp on. The zero Version is "never written".
@@ -117,6 +119,8 @@ type write struct {
 	authors []int64
 	// found is, for a pass, the Delete that it made of its key.
 	found *write
+	// opposes has, for a revert's add, the adds that it reverses.
+	opposes []*write
 }
 
 func (w *write) at() int64 { return w.unit.At }
@@ -188,6 +192,11 @@ func (s *Store) Commit(t *Txn) error {
 		w := &write{Write: step, unit: s.units[len(s.units)-1], flips: []int64{t.At}, authors: []int64{t.At}}
 		if w.Op == pass && i > 0 && steps[i-1].Op == Delete && steps[i-1].Key == w.Key {
 			w.found = s.chains[w.Key][len(s.chains[w.Key])-1]
+		}
+		for i := 0; len(t.Reverts) > 0 && w.Op == Add && i < len(s.chains[w.Key]); i++ {
+			if x := s.chains[w.Key][i]; x.Op == Add && slices.Contains(t.Reverts, x.unit.Txn) {
+				w.opposes = append(w.opposes, x)
+			}
 		}
 		w.unit.writes, s.chains[w.Key] = append(w.unit.writes, w), append(s.chains[w.Key], w)
 		if v := results[i]; w.Op != pass {

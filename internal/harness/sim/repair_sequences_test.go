@@ -165,7 +165,7 @@ func (s *sequence) take(m move) (changed bool) {
 	refused := errors.Is(err, client.ErrRefused)
 	undoesLast := m.rewind != nil && m.rewind.Undo != 0 && m.rewind.Undo == s.jobs[step-1].ID
 	switch {
-	case refused && (!s.cut && !m.cuts || undoesLast && !s.edited):
+	case refused && (!s.cut && !m.cuts || undoesLast && !s.edited || strings.Contains(err.Error(), "twice")):
 		s.fail("repairs", "%q: the last is needlessly refused: %v", s.story, err)
 	case refused, errors.Is(err, client.ErrNotFound):
 		job = client.Rewind{}
@@ -268,7 +268,7 @@ func TestNoLongSequenceOfRepairsCountsAnAddTwice(t *testing.T) {
 	}
 }
 
-// The second fix has found no objection by then, and has yet to read.
+// The second fix has staged its opposite add by then.
 func TestFixSeesARewindThatCutsAnEarlierFixAfterItHasBegun(t *testing.T) {
 	playCalmOffice(t, func(o *office) {
 		o.commit("bad", putSheet("c0", sheet{F: 1}), client.Add([]byte("h0"), 7))

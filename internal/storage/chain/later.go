@@ -59,7 +59,10 @@ func (w *Write) Overruled() bool { return w.Moved && w.Role.Open() }
 
 // LastSwitchOf returns the timestamp of the latest switch of a write, or 0.
 func (c *Chain) LastSwitchOf(w Write) int64 {
-	i := c.Find(w.At, w.Txn)
+	return c.lastSwitchOf(c.Find(w.At, w.Txn))
+}
+
+func (c *Chain) lastSwitchOf(i int) int64 {
 	for _, s := range slices.Backward(c.Switches) {
 		if _, found := slices.BinarySearch(c.flips[s.first:s.end], int32(i)); found {
 			return s.At

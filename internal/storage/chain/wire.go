@@ -37,6 +37,8 @@ const (
 	Folded
 	// Passing chains have been sent before, and come again with other span deletes. Only those are new.
 	Passing
+	// Tied is no chain, but the two ends of each of some of a key's ties, in turn.
+	Tied
 )
 
 // Extent is what a search tells of a piece of a span delete.

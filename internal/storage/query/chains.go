@@ -22,6 +22,8 @@ type chainsPage struct {
 	passes *spanDeletes
 	known  [][]byte
 	writes []chain.Write
+	// tied has the ends of the present key's ties.
+	tied   []chain.Write
 	begun  bool
 	older  *bool // hasSpanDeletes, once it is known
 	doubts doubts
@@ -197,7 +199,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		cursor.Miss()
 		return true
 	}
-	if !resumed && c.fold(cursor, form, writes.Base, mostWrites) {
+	if !resumed && len(c.tied) == 0 && c.fold(cursor, form, writes.Base, mostWrites) {
 		return true
 	}
 	skip, end := 0, len(c.writes)
@@ -221,8 +223,9 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		c.result.Chains = appendOpenAdds(c.result.Chains, part.Key, part.Writes, q.To)
 		c.size = len(c.result.Chains)
 	case c.countsOnly && !q.Locate, c.sliced():
-	case q.Locate || form != 0 || !chain.Inert(part.Base, part.Writes, q.To):
+	case q.Locate || form != 0 || len(c.tied) > 0 || !chain.Inert(part.Base, part.Writes, q.To):
 		c.pack(form, part)
+		c.packTies(part.Key, part.Writes)
 	case q.Since != 0 && len(part.Writes) > 1: // the planner may have kept what it was before
 		c.pack(0, &chain.Chain{Key: part.Key})
 	}
@@ -258,21 +261,32 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 	case len(c.known) > 0 && bytes.Equal(c.known[0], cursor.Key()):
 		form, writes = chain.Long|chain.Continued, cursor.Since(q.Since, at, nil)
 	case q.Abridged:
-		writes = cursor.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule), mvcc.Need{After: int64(q.Skip)})
+		writes = cursor.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule), mvcc.Need{After: int64(q.Skip)}, everyFix)
 	default:
 		writes = cursor.Chain(q.To, at)
 	}
 	rewound := q.Since != 0 && writes.LastSwitch() > q.Since && !q.Tally
-	if rewound && form != 0 {
+	if form != 0 && (rewound || q.Ties && mayReverse(cursor, writes.Writes)) {
 		return chain.Stale, nil
 	}
 	// A span delete that an undo brings back rests on every key in its span.
 	if writes.Assign(q.To, q.Rule); rewound && (writes.Concerns(q.Rule) || q.Rule.GetUndoes() != 0 && c.hasSpanDeletes()) {
 		return chain.Stale, nil
 	}
+	return form, c.hold(cursor, writes)
+}
+
+// hold follows Assign, and finds the exceptions that come of other jobs. The chain that it returns takes the given one's place.
+func (c *chainsPage) hold(cursor *mvcc.Cursor, writes *chain.Chain) *chain.Chain {
+	q := c.query
 	writes.Overrule(q.Rule)
 	writes.Heed(q.Rulings)
-	return form, writes
+	var ties []chain.Tie
+	if q.Ties && !c.countsOnly && !c.sliced() {
+		writes, ties = c.tieAdds(cursor, writes)
+	}
+	c.tied = tiedWrites(writes, ties)
+	return writes
 }
 
 var errFound = errors.New("there is one")

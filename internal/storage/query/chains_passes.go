@@ -129,10 +129,9 @@ func (c *chainsPage) walkBeneath() error {
 		if c.size > 0 && c.filled() {
 			return false
 		}
-		writes := cursor.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule))
+		writes := cursor.Abridged(q.To, at, mvcc.ConcernOf(q.To, q.Rule), everyFix)
 		writes.Assign(q.To, q.Rule)
-		writes.Overrule(q.Rule)
-		if writes.Heed(q.Rulings); c.doubts.meet(writes) {
+		if writes = c.hold(cursor, writes); c.doubts.meet(writes) {
 			return false
 		}
 		if c.gather(writes, 0); slices.ContainsFunc(c.writes, func(w chain.Write) bool { return w.Kind == chain.Pass }) {

@@ -74,17 +74,15 @@ func (p *page) readChange(q *pb.FixQuery, c *mvcc.Cursor, change *pb.KeyChange) 
 	if v := beneathOwn(q.Fix, c); v.At > q.To {
 		change.Last = writingOf(v, c.Load(v))
 	}
-	var needs []mvcc.Need
-	if q.Changes.Units {
-		needs = append(needs, mvcc.Need{After: q.To, UpTo: p.request.At, Filter: anyFix})
-	}
-	for v := range c.Sparse(q.To, p.request.At, needs...) {
+	for v := range c.Sparse(q.To, p.request.At, everyFix) {
 		s := c.Load(v)
 		if isOwn(q.Fix, s) {
 			change.OwnUnits = appendUnits(change.OwnUnits, s)
 			continue
 		} else if q.Changes.Units {
 			change.Units = appendUnits(change.Units, s)
+		} else if change.Replaced == nil && pb.FixOfTag(s.Tag) != 0 { // a revert must read the key again, since that fix may have reversed the same adds
+			change.Replaced = writingOf(v, s)
 		}
 		if change.Replaced == nil && !s.Added {
 			change.Replaced = writingOf(v, s)

@@ -34,8 +34,6 @@ type reverter struct {
 	writes  []revert.Write
 	origins []int
 	links   []chain.Write
-	// unsettled is another fix, if one of its writes has been switched since the snapshot. The job's checks did not see that.
-	unsettled *chain.Writer
 	// lastOff is the index in past of the latest put or deletion that is off, or 0.
 	lastOff int
 }
@@ -45,6 +43,8 @@ type pastWrite struct {
 	// Its value is values[from:to], unless it was too far down to be held.
 	from, to     int
 	held, chosen bool
+	// reversedBy is another fix's add that is on, and that reverses this one or may.
+	reversedBy *chain.Write
 	// claim is its index among the key's claims.
 	claim int
 }
@@ -86,6 +86,7 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 	if err != nil {
 		return fixed{}, err
 	}
+	r.noteReversed(c)
 	for i := range r.past {
 		w := &r.past[i]
 		if w.claim = -1; !w.chosen {
@@ -130,7 +131,7 @@ func (r *reverter) createdByAdd(c *mvcc.Cursor, base pastWrite) bool {
 
 // read fills past, and returns what lies beneath it. It leaves out the fix's own write.
 func (r *reverter) read(c *mvcc.Cursor) (base pastWrite, _ error) {
-	r.past, r.values, r.unsettled, r.lastOff = r.past[:0], r.values[:0], nil, 0
+	r.past, r.values, r.lastOff = r.past[:0], r.values[:0], 0
 	for v := beneathOwn(r.query.Fix, c); ; v = c.Before(v) {
 		s := c.Load(v)
 		switch {
@@ -157,10 +158,7 @@ func (r *reverter) readChain(c *mvcc.Cursor) (base pastWrite, _ error) {
 	if beneathOwn(fix, c) != c.Newest() {
 		upTo = c.Newest().At - 1
 	}
-	needs := []mvcc.Need{{After: r.after, UpTo: fix.At, Filter: r.query.Rule.Filter, Puts: !r.query.Tally}}
-	if r.reader.Rewound(fix.At) {
-		needs = append(needs, mvcc.Need{After: r.after, UpTo: upTo, Filter: anyFix})
-	}
+	needs := []mvcc.Need{{After: r.after, UpTo: fix.At, Filter: r.query.Rule.Filter, Puts: !r.query.Tally}, everyFix}
 	all := c.Abridged(r.after, upTo, needs...)
 	first, value := all.After(r.after), all.Base
 	for _, w := range all.Writes[:first] {
@@ -178,9 +176,6 @@ func (r *reverter) readChain(c *mvcc.Cursor) (base pastWrite, _ error) {
 		if w.On = w.On || r.query.Tally; !w.On && w.Kind != chain.Add {
 			r.lastOff = i
 		}
-		if id := pb.FixOfTag(w.By.Tag); id != 0 && id != fix.Job && all.LastSwitch() > fix.At && all.LastSwitchOf(w) > fix.At {
-			r.unsettled = w.By
-		}
 		r.past = append(r.past, pastWrite{Write: w, chosen: r.chooses(&w)})
 	}
 	for i := len(r.past) - 1; i >= 0 && !r.query.Tally; i-- { // only now, since reading a version may replay the key again
@@ -193,8 +188,6 @@ func (r *reverter) readChain(c *mvcc.Cursor) (base pastWrite, _ error) {
 	}
 	return r.copyValue(pastWrite{}, c.Load(c.Holding(value))), nil
 }
-
-var anyFix = &pb.Filter{TagPrefixes: []string{pb.FixTagPrefix}}
 
 // copyValue copies a write's value, if there is room.
 func (r *reverter) copyValue(w pastWrite, s *mvcc.Stored) pastWrite {
@@ -247,11 +240,8 @@ func (r *reverter) gather(key []byte, base pastWrite) (value []byte, exists, who
 // decide completes a key's claims and its result, and reports whether any claim goes.
 func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes bool) {
 	value, exists, whole := r.gather(key, base)
-	if !whole || r.unsettled != nil {
+	if !whole {
 		why := &pb.FixConflict{Reason: pb.FixReason_TOO_LARGE, Detail: "the key's history is too long"}
-		if whole {
-			why = &pb.FixConflict{Reason: pb.FixReason_EARLIER_FIX, ByTag: r.unsettled.Tag, ByUser: r.unsettled.User}
-		}
 		for _, claim := range k.Claims {
 			if claim.State != pb.FixClaim_OFF {
 				claim.State, claim.Why = pb.FixClaim_HELD, why
@@ -290,7 +280,9 @@ func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes boo
 // staysItself returns why a write stays that nothing in its key holds, if it does.
 func (r *reverter) staysItself(key []byte, i int) pb.FixReason {
 	switch w := &r.past[r.origins[i]]; {
-	// Only a fix that puts all of a transaction's documents keeps every later one from reversing its adds again.
+	case w.reversedBy != nil:
+		return pb.FixReason_EARLIER_FIX
+	// An add is reversed only along with the rest of its transaction.
 	case w.Kind == chain.Add && (w.Count == 1 || r.query.Rule.Dependents == pb.Rule_CUT || len(r.rule.Fields) > 0):
 		return pb.FixReason_ONLY_ADDS
 	case w.Kind == chain.Add && r.origins[i] < r.lastOff: // an undo could bring that write back between the add and its opposite
@@ -314,6 +306,9 @@ func (r *reverter) why(key []byte, i int, err error) *pb.FixConflict {
 	case w.Verdict == revert.Held:
 		by := &r.past[r.origins[w.By]]
 		return &pb.FixConflict{Reason: reasons[w.Reason], Detail: w.Field, ByAt: by.At, ByTag: by.By.Tag, ByUser: by.By.User}
+	case !w.Goes && r.past[r.origins[i]].reversedBy != nil:
+		by := r.past[r.origins[i]].reversedBy
+		return &pb.FixConflict{Reason: pb.FixReason_EARLIER_FIX, ByAt: by.At, ByTag: by.By.Tag, ByUser: by.By.User}
 	case !w.Goes:
 		if reason := r.staysItself(key, i); reason != pb.FixReason_NO_REASON {
 			return &pb.FixConflict{Reason: reason}

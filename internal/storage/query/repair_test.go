@@ -68,6 +68,8 @@ func runLedger(l *ledger) error {
 		switch roll := l.IntN(100); {
 		case roll < 4 && !l.queue:
 			l.fix()
+		case roll < 12 && l.reverts:
+			l.revert()
 		case roll < 40:
 			l.transact()
 		case roll < 40+rewinds:

@@ -16,6 +16,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/harness/eager"
 	"github.com/ebbkv/ebb/internal/harness/lookups"
+	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
@@ -39,8 +40,12 @@ type ledger struct {
 	busy bool
 	// documents says that most writes put one, for an index to be on.
 	documents bool
-	requests  uint64
-	attempts  uint64
+	// reverts says that some fixes reverse adds.
+	reverts bool
+	// stored has the transactions that a revert may take out, oldest first.
+	stored   []storedTxn
+	requests uint64
+	attempts uint64
 	// seen counts the rare things that have happened.
 	seen map[string]int
 }
@@ -242,6 +247,9 @@ func (l *ledger) store(t *eager.Txn, format1 bool) {
 	}
 	if !t.Alone {
 		by.Count, by.SpanSum = uint64(len(written)), keys.Sum(keys.Subtract(wire(t.Clear...), keys.Normalize(named)))
+	}
+	if !t.Alone && !format1 && len(written) > 1 {
+		l.stored = append(l.stored, storedTxn{t, chain.TxnOf(t.At, by.Client, by.Sequence)})
 	}
 	versions := make([]mvcc.Stored, len(written))
 	for i, key := range written {

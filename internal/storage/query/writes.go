@@ -62,7 +62,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 	if len(q.Times) > 0 && len(barred) == 0 {
 		walk.Only = []mvcc.Selection{mvcc.WrittenAt(q.Times)}
 	}
-	needs := []mvcc.Need{mvcc.ConcernOf(q.To, q.Rule), {After: wanted.First - 1, UpTo: wanted.Last, Only: func(w *chain.Write) bool { return isWanted(*w) }}}
+	needs := []mvcc.Need{mvcc.ConcernOf(q.To, q.Rule), everyFix, {After: wanted.First - 1, UpTo: wanted.Last, Only: func(w *chain.Write) bool { return isWanted(*w) }}}
 	var unexplained []*pb.ListedWrite
 	resume, err := p.reader.Each(walk, func(c *mvcc.Cursor) bool {
 		if p.size >= p.Bytes {
@@ -77,11 +77,15 @@ func (p *page) writes(q *pb.PlanQuery) error {
 		if len(barred) == 0 && !slices.ContainsFunc(writes.Writes, isWanted) {
 			return true
 		}
+		var ties []chain.Tie
 		if writes.Assign(q.To, q.Rule); !wanted.Left {
 			writes.Decide(q.Rule, exceptions)
 			writes.Overrule(q.Rule)
-			writes.Heed(q.Rulings)
+			if writes.Heed(q.Rulings); q.Ties {
+				writes, ties = p.tieAdds(c, writes)
+			}
 		}
+		tiedTo := causesByTies(writes, ties)
 		all, began := passes.covering(writes), p.size
 		if len(barred) > 0 {
 			passes.explain(writes, barred)
@@ -97,7 +101,7 @@ func (p *page) writes(q *pb.PlanQuery) error {
 					version.Amount = w.Number
 				}
 				listed := p.list(w, c.Key(), version)
-				if cause != nil && !wanted.Left {
+				if cause = cmp.Or(cause, tiedTo[w.Txn]); cause != nil && !wanted.Left {
 					listed.Cause = versionOf(*cause)
 				} else if r := writes.RulingOn(w, q.Rulings); r != nil && !wanted.Left {
 					listed.Cause = versionOfRuling(r)

@@ -17,7 +17,7 @@ import (
 // Result is what a revert makes of a key.
 type Result struct {
 	// Put says that a put or a deletion goes. The fix must then write the key, even if that changes nothing, since only
-	// that write keeps a later repair from taking the same transactions out again. Otherwise it reverses each add that goes.
+	// that write keeps a later repair from taking the same changes out again. Otherwise it reverses each add that goes.
 	Put bool
 	// Exists and Value are what the key holds afterwards. Value is good until the Key is next used.
 	Exists bool

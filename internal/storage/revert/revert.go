@@ -16,7 +16,7 @@
 //  2. A chosen transaction stays if a later one that stays changed the same field. An earlier fix changed every field,
 //     since it may have reverted the transaction already.
 //  3. A change from one amount to another in an additive field is relative, as an add is. It holds only a change that was not.
-//  4. A transaction that only added stays. Nothing would show that it had been reverted, so it is left to a rewind.
+//  4. A transaction that only added stays, and is left to a rewind.
 //  5. The rest go. Those that share a key that is put form a group, which is one transaction of the fix.
 //
 // Key applies the rule to one key, and Graph follows it across transactions. Neither does any I/O.
