@@ -27,6 +27,8 @@ type Txn struct {
 	// ForgetFailure leaves IdempotencyKey unused if If does not hold, so that a program can read again, and send another
 	// transaction with the same key. At most one of them all applies. It rules out Else.
 	ForgetFailure bool
+	// Turn is the one that the transaction ends, if any.
+	Turn Turn
 }
 
 // TxnResult is what a transaction did.
@@ -142,6 +144,7 @@ func (t Txn) wire() (*pb.Txn, error) {
 		return c.wire
 	}
 	wire := &pb.Txn{Conditions: each(t.If, condition), Then: each(t.Then, write), Otherwise: each(t.Else, write), Tag: t.Tag, Force: t.Force}
+	wire.Claim, wire.Age = t.Turn.Owner, int64(t.Turn.Age)
 	reads, err := wireSpans(t.Reads)
 	wire.Reads = reads
 	return wire, cmp.Or(bad, err)

@@ -4,6 +4,8 @@
 
 ## One snapshot
 
+[A shorter rule](one-rule-for-transaction-functions.md) has replaced this one, and functions now queue at busy keys.
+
 | Option | Outcome |
 |---|---|
 | Read currently, and leave it to the commit's conditions | The function can see half of a transfer, and raise an error or loop on it. Go's `Update` gets by with this only because it knows all its keys beforehand. |

@@ -37,8 +37,11 @@ func (l language) open(t *testing.T, address string) caller {
 	return l.openWith(t, "EBB_URLS=http://"+address)
 }
 
-func (l language) openWith(t *testing.T, env ...string) caller {
-	cmd := command(t, l.dir, append(l.driver, "calls")...)
+func (l language) openWith(t *testing.T, env ...string) caller { return l.drive(t, "calls", env...) }
+
+// drive starts a driver for some work that answers each line with another.
+func (l language) drive(t *testing.T, work string, env ...string) caller {
+	cmd := command(t, l.dir, append(l.driver, work)...)
 	cmd.Env = append(cmd.Environ(), env...)
 	stdin, err := cmd.StdinPipe()
 	check(t, err)

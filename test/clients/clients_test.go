@@ -70,6 +70,7 @@ func (l language) run(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"own tests": l.ownTests, "example": l.ledger, "incident": l.incident, "rolling restart": l.rollingRestart, "behind nginx": l.behindNginx,
 		"two clusters": l.twoClusters, "functions": l.functions, "leaders": l.findsLeaders, "leaders out of reach": l.leadersOutOfReach,
+		"serial order": l.serialOrder, "held commit": l.heldCommit, "feed meets dead connections": l.feedMeetsDeadConnections,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

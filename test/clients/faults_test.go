@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -197,6 +198,20 @@ func feedFallsSilent(t *testing.T, f *faulty) {
 		f.forget()
 		return false
 	})
+}
+
+// feedMeetsDeadConnections has two connections in a row die just as they are about to carry a feed's first event.
+func (l language) feedMeetsDeadConnections(t *testing.T) {
+	f := newFaulty(t, l.open)
+	at := f.put(t, "invoice/first")
+	var died atomic.Int32
+	f.cuts.Store(new(func(piece []byte) bool {
+		if bytes.Contains(piece, []byte("/first")) && died.Add(1) <= 2 {
+			f.forget()
+		}
+		return false
+	}))
+	f.want(t, 1, "feed invoice/", int64(at-1), int64(at))
 }
 
 // behindNginx ends a feed's connection between two lines, as a node's death does. nginx speaks HTTP/1.0 to the node,

@@ -5,8 +5,9 @@ import os
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
-from ebb_client import Ebb, EbbError
+from ebb_client import Ebb, EbbError, Transaction
 from ebb_client.schema import SpanChoice
 
 db = Ebb(
@@ -14,6 +15,7 @@ db = Ebb(
     token=os.environ.get("EBB_TOKEN"),
     ca_file=os.environ.get("EBB_CA"),
     timeout=20 if sys.argv[1] == "calls" else 30,
+    direct=sys.argv[1] != "functions",
 )
 
 
@@ -103,4 +105,38 @@ def calls() -> None:
             print(error.code, error, flush=True)
 
 
-{"incident": incident, "load": load, "calls": calls}[sys.argv[1]]()
+class RaisedError(Exception):
+    """A function's own error, with what it has seen."""
+
+
+def run_function(f: dict[str, Any]) -> object:
+    def work(tx: Transaction) -> list[dict[str, str]]:
+        seen = []
+        for read in f["reads"]:
+            rows = tx.scan(read) if read.endswith("/") else [(read.encode(), tx.get(read) or b"")]
+            seen.append({key.decode(): value.decode() for key, value in rows if value})
+        for key, value in f.get("writes", {}).items():
+            tx.put(key, value) if value else tx.delete(key)
+            tx.put(f["receipt"], json.dumps(seen))
+        if any(f["unless"] in rows for rows in seen):
+            raise RaisedError(seen)
+        return seen
+
+    try:
+        if "txn" in f:
+            db.txn(f["txn"], idempotency_key=f["key"])
+            return {"How": "returned"}
+        return {"How": "returned", "Seen": db.transact(work, idempotency_key=f.get("key"))}
+    except RaisedError as error:
+        return {"How": "raised", "Seen": error.args[0]}
+    except EbbError as error:
+        return {"How": error.code if error.code == "key_reused" else error.outcome}
+
+
+def functions() -> None:
+    """Run the transaction function that each line of standard input describes, and print how it ended."""
+    for line in sys.stdin:
+        print(json.dumps(run_function(json.loads(line))), flush=True)
+
+
+{"incident": incident, "load": load, "calls": calls, "functions": functions}[sys.argv[1]]()

@@ -1,7 +1,10 @@
 """test/clients runs this against a cluster with TLS, as a user who may only read and write some prefixes."""
 
 import contextlib
+import functools
 import os
+import threading
+import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -100,7 +103,7 @@ class TransactTest(unittest.TestCase):
         db.put("half/scanned", "1")
 
         # A scan as of now may lack a write that is not acknowledged yet, though a get has shown it.
-        def lagging(db: Ebb, prefix: bytes, linearizable: bool = False) -> object:
+        def lagging(db: Ebb, prefix: list[str | bytes], linearizable: bool = False) -> object:
             return scan_all(db, prefix=prefix, linearizable=True) if linearizable else earlier
 
         with mock.patch.object(Ebb, "scan_all", lagging):
@@ -176,6 +179,102 @@ class TransactTest(unittest.TestCase):
             error = raised.exception
             self.assertEqual((error.code, error.outcome, error.idempotency_key), ("denied", outcome, key))
         self.assertFalse(db.get("caught/copy")["exists"])
+
+    def test_a_redelivery_learns_that_its_key_has_committed_though_its_function_raises(self) -> None:
+        db = self.open()
+
+        def pay(tx: Transaction) -> None:
+            if int(tx.get("once/funds") or 0) < 50:
+                raise LookupError
+            tx.add("once/funds", -50)
+
+        self.assertRaises(LookupError, db.transact, pay, idempotency_key="payment")  # which leaves the key unused
+        db.put("once/funds", "70")
+        db.transact(pay, idempotency_key="payment")
+        with self.assertRaises(EbbError) as raised:
+            db.transact(pay, idempotency_key="payment")
+        self.assertEqual(raised.exception.code, "key_reused")
+
+    def test_each_read_is_confirmed_once_however_many_there_are(self) -> None:
+        db = self.open()
+
+        def read(tx: Transaction) -> None:
+            for part in range(12):
+                tx.get_many([f"gone/many/{part}/{n}" for n in range(1000)])
+
+        for key in None, "many":
+            with mock.patch.object(db, "txn", wraps=db.txn) as txn:
+                db.transact(read, idempotency_key=key)
+            self.assertEqual(sum(len(call.args[0]["if"]) for call in txn.call_args_list), 12000)
+
+    def test_a_function_that_only_reads_ends_though_its_keys_change_during_every_run(self) -> None:
+        db = self.open()
+        runs: list[int] = []
+
+        def total(tx: Transaction) -> int:
+            runs.append(int(tx.get("half/busy") or 0))
+            self.assertLess(len(runs), 3)
+            db.txn({"then": [{"add": "half/busy", "amount": "1"}, {"add": "half/rows/1", "amount": "-1"}]})
+            return runs[-1] + int(tx.scan("half/rows/")[0][1])
+
+        self.assertEqual(db.transact(total), 0)
+
+    def test_a_key_that_is_erased_between_two_runs_is_not_read_as_absent(self) -> None:
+        db, get_many, runs = self.open(), Ebb.get_many, 0
+
+        def erased_later(db: Ebb, keys: list[bytes]) -> schema.GetManyResult:
+            if runs:
+                raise EbbError({"code": "erased", "outcome": "not_applied", "message": ""})
+            return get_many(db, keys)
+
+        def read(tx: Transaction) -> None:
+            nonlocal runs
+            tx.get("gone/erased")
+            tx.scan("gone/rows/")
+            db.add("gone/rows/1", 1)
+            runs += 1
+
+        with mock.patch.object(Ebb, "get_many", erased_later), self.assertRaises(EbbError) as raised:
+            db.transact(read)
+        self.assertEqual(raised.exception.code, "erased")
+
+    def test_a_slow_function_gets_its_turn_at_a_key_that_others_keep_writing(self) -> None:
+        db, done = self.open(), threading.Event()
+
+        def keep_writing() -> None:
+            while not done.is_set():
+                db.add("turn/busy", 1)
+
+        def slow(tx: Transaction) -> None:
+            tx.put("turn/busy", tx.get("turn/busy") or "0")
+            time.sleep(0.4)  # which is longer than the shortest turn
+
+        with ThreadPoolExecutor(2) as pool:
+            writers = [pool.submit(keep_writing) for _ in range(2)]
+            try:
+                for key in None, "slow":
+                    db.transact(slow, idempotency_key=key)
+            finally:
+                done.set()
+        for writer in writers:
+            writer.result()
+
+    def test_a_put_and_an_add_come_to_what_a_node_would_make_of_them(self) -> None:
+        db = self.open()
+
+        def in_function(tx: Transaction, value: str, amount: int) -> None:
+            tx.put("copy/sum", value)
+            tx.add("copy/sum", amount)
+
+        for value, amount in ("+5", 1), ("-007", 1), (str(2**63 - 1), 1), (str(2**63), -1), ("1_0", 1), ("5\n", 1):
+            by_node = by_function = None
+            with contextlib.suppress(EbbError):
+                db.put("copy/sum", value)
+                by_node = db.add("copy/sum", amount)
+            with contextlib.suppress(ValueError):
+                db.transact(functools.partial(in_function, value=value, amount=amount))
+                by_function = int(db.get("copy/sum")["value"])
+            self.assertEqual(by_function, by_node, value)
 
     def test_writes_that_would_come_after_the_commit_are_refused(self) -> None:
         db = self.open()

@@ -3,9 +3,10 @@
 import random
 import unittest
 from base64 import b64decode
+from collections.abc import Sequence
 from typing import Any, cast
 
-from ebb_client import Ebb, EbbError, Transaction
+from ebb_client import Ebb, EbbError, Transaction, schema
 from ebb_client._transact import transact
 
 KEYS = [b"a1", b"a2", b"b1", b"b2", b"c1"]
@@ -24,6 +25,7 @@ class Model:
         self.clocks = dict.fromkeys(KEYS, 1)
         self.writes_left = 8
         self.committed = False
+        self.states: list[dict[bytes, str | None]] = [dict.fromkeys(KEYS)]
 
     def stamp(self, keys: list[bytes]) -> int:
         at = max(self.clocks[key] for key in keys) + self.random.choice([1, 2, 30])
@@ -36,24 +38,27 @@ class Model:
             at = self.stamp(keys := self.random.sample(KEYS, 2))
             for key in keys:
                 self.versions[key].append((at, self.random.choice([None, str(at), str(at)])))
+            self.states.append({key: self.value(key) for key in KEYS})
 
-    def value(self, key: bytes, at: float = float("inf")) -> str | None:
-        return [value for written, value in self.versions[key] if written <= at][-1]
+    def value(self, key: bytes) -> str | None:
+        return self.versions[key][-1][1]
 
     def get_many(self, keys: list[bytes]) -> object:
         self.others_write()
         versions = []
-        for at, value in (self.versions[key][-1] for key in keys):
+        for key in keys:
+            at, value = self.versions[key][-1]
             collected = value is None and self.random.random() < 0.5
-            versions.append({"at": str(0 if collected else at), "exists": bool(value)})
+            versions.append({"key": key.decode(), "at": str(0 if collected else at), "exists": bool(value)})
             versions[-1] |= {"value": value} if value else {}
         return {"as_of": str(self.stamp(keys)), "versions": versions}
 
-    def scan_all(self, prefix: bytes, linearizable: bool = False) -> object:
+    def scan_all(self, prefix: list[bytes], linearizable: bool, key: Sequence[bytes] = ()) -> object:
         self.others_write()
-        at = self.stamp(under(prefix))
+        at = self.stamp(keys := sorted({*key, *(k for start in prefix for k in under(start))}))
         at = at if linearizable else self.random.randint(max(1, at - 5), at)
-        return [{"key": key.decode(), "value": v} for key in under(prefix) if (v := self.value(key, at))], str(at)
+        rows = [(k, *max(version for version in self.versions[k] if version[0] <= at)) for k in keys]
+        return [{"key": k.decode(), "at": str(written), "value": v} for k, written, v in rows if v], str(at)
 
     def txn(self, request: dict[str, Any], **_: object) -> object:
         self.others_write()
@@ -63,7 +68,8 @@ class Model:
                 read += [key := b64decode(condition["written"]["base64"])]
                 holds = int(condition["at"]) == (self.versions[key][-1][0] if self.value(key) else 0)
             else:
-                read += (keys := under(b64decode(condition["unchanged"]["prefix"]["base64"])))
+                (span,) = condition["unchanged"].values()
+                read += (keys := under(b64decode(span["base64"])))
                 holds = all(self.versions[key][-1][0] <= int(condition["since"]) for key in keys)
             if not holds:
                 raise EbbError({"code": "condition_failed", "outcome": "not_applied", "message": ""})
@@ -72,27 +78,34 @@ class Model:
 
 
 class ModelTest(unittest.TestCase):
-    def test_every_run_sees_one_state_and_commits_only_on_what_is_current(self) -> None:
-        for seed in range(1000):
-            self.check(Model(seed), f"seed {seed}")
+    def test_what_a_function_returns_raises_or_commits_rests_on_one_state_during_the_call(self) -> None:
+        for seed in range(3000):
+            self.check(Model(seed), ("write", "return", "raise")[seed % 3], f"seed {seed}")
 
-    def check(self, model: Model, name: str) -> None:
+    def check(self, model: Model, end: str, name: str) -> None:
+        reads = model.random.randint(1, 4)
+
         def work(tx: Transaction) -> list[tuple[bytes, bytes | None]]:
             seen: list[tuple[bytes, bytes | None]] = []
-            for _ in range(4):
-                if model.random.random() < 0.2:
+            for _ in range(reads):
+                if model.random.random() < 0.3:
                     rows = dict(tx.scan(prefix := model.random.choice(KEYS)[:1]))
                     seen += [(key, rows.get(key)) for key in under(prefix)]
                 else:
                     keys = model.random.sample(KEYS, model.random.choice([1, 1, 2]))
                     seen += zip(keys, tx.get_many(keys), strict=True)
-                times = {at for versions in model.versions.values() for at, _ in versions}
-                self.assertTrue(any(shows(seen, at) for at in times), f"{name}: no state has {seen}")
-            tx.put("out", "")
+            if end == "write":
+                tx.put("out", "")
+            if end == "raise":
+                raise LookupError(seen)
             return seen
 
-        def shows(seen: list[tuple[bytes, bytes | None]], at: float) -> bool:
-            return all(model.value(key, at) == (value and value.decode()) for key, value in seen)
-
-        seen = transact(cast(Ebb, model), work, None, None, 600)
-        self.assertTrue(model.committed and shows(seen, float("inf")), f"{name}: it committed on {seen}")
+        model.others_write()
+        began = len(model.states) - 1
+        try:
+            seen = transact(cast(Ebb, model), lambda *_: schema.Turn(turn="1-1"), work, None, None, 600)
+        except LookupError as error:
+            (seen,) = error.args
+        states = model.states[-1 if end == "write" else began :]
+        shown = any(all(state[key] == (value and value.decode()) for key, value in seen) for state in states)
+        self.assertTrue(shown and model.committed == (end == "write"), f"{name}: it ended on {seen}")

@@ -7,7 +7,7 @@ import { datedKey, fixedTime, newKey, usingKey } from "./keys.js";
 import { BOUNDS, type LookupQuery, type Scalar, scalarText } from "./lookup.js";
 import { type Connection, Nodes, type Request } from "./nodes.js";
 import { parseExactly } from "./numbers.js";
-import { mayPass, resend } from "./resend.js";
+import { failureIsFinal, mayPass, resend } from "./resend.js";
 import { firstKey, keyIn } from "./routes.js";
 import { type TransactOptions, transact } from "./transact.js";
 import type { TransactionFunction } from "./transaction.js";
@@ -111,7 +111,8 @@ export class Ebb {
       const json = `{"txn":${body},"idempotency_key":${JSON.stringify(key)}}`;
       const alone = (): Request => ({ method: "POST", path: "/v1/txn", body, idempotencyKey: key });
       const call: Batchable = { json, key: firstKey(txn), alone };
-      const answer = await resend(this.#timeoutMs, true, (left) => this.#txns.call(call, Math.min(left, TRY_MS)));
+      const attempt = (leftMs: number) => this.#txns.call(call, Math.min(leftMs, TRY_MS));
+      const answer = await resend(this.#timeoutMs, true, attempt, failureIsFinal(txn));
       return answer.txn as TxnResult;
     });
   }
@@ -123,7 +124,9 @@ export class Ebb {
    * the same idempotency key has committed, the error has the code "key_reused", and nothing is written.
    */
   transact<Result>(work: TransactionFunction<Result>, options: TransactOptions = {}): Promise<Result> {
-    return transact(this, work, options, this.#timeoutMs);
+    const takeTurn = (wanted: Schemas["TurnRequest"], leftMs: number): Promise<Schemas["Turn"]> =>
+      this.#nodes.ask({ ...post("/v1/turns", wanted), timeoutMs: leftMs }, leftMs);
+    return transact(this, takeTurn, work, options, this.#timeoutMs);
   }
 
   /** Sets a key's value, and returns the commit timestamp. */
@@ -219,9 +222,9 @@ export class Ebb {
     if (!rest.name && rest.cursor === undefined) rest.from = await this.timestamp(rest.from);
     if (rest.until) rest.until = await this.timestamp(rest.until);
     for (;;) {
-      const { events, first } = await resend(this.#timeoutMs, false, async (leftMs, inDoubt) => {
-        // The first try leaves time for another, in case its connection is dead.
-        const events = this.#feedOnce(rest, inDoubt ? leftMs : leftMs / 3);
+      const { events, first } = await resend(this.#timeoutMs, false, async (leftMs) => {
+        // Short tries get past dead connections. Two thirds of the time are kept for a node that is only slow.
+        const events = this.#feedOnce(rest, leftMs > (this.#timeoutMs * 2) / 3 ? this.#timeoutMs / 6 : leftMs);
         return { events, first: await events.next() };
       });
       try {

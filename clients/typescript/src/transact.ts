@@ -1,9 +1,14 @@
 // Transaction functions: a program reads and writes as if it were alone, and is run again if it was not.
+//
+// Each read becomes a condition that nothing has changed it since. Before a run's result or error is returned, the cluster
+// confirms them all, unless they came from one current read. A condition that has failed can never hold again, so a commit
+// that was held up on its way cannot land after the run has been given up.
 import { setTimeout as sleep } from "node:timers/promises";
 import { bytes, keyOf, valueBytes } from "./bytes.js";
 import type { Ebb, WriteOptions } from "./client.js";
 import { EbbError } from "./error.js";
 import { AUTOMATIC, checkKey } from "./keys.js";
+import { mayPass } from "./resend.js";
 import {
   keyFrom,
   type Name,
@@ -16,88 +21,184 @@ import {
   type Writes,
   wireWrites,
 } from "./transaction.js";
-import type { Problem, Schemas, Txn, TxnResult } from "./types.js";
+import type { Bytes, Problem, Schemas, Txn } from "./types.js";
 
 const LONGEST_PAUSE_MS = 200;
-
-const earlier = (a: bigint, b: bigint): bigint => (a < b ? a : b);
-const later = (a: bigint, b: bigint): bigint => (a > b ? a : b);
+/** So many conditions fit one transaction, however long their keys are. */
+const MOST_CONFIRMED = 2000;
+/** A commit may be refused with these before its conditions are looked at. */
+const REFUSALS = ["invalid", "limit", "denied", "erased"];
 
 export interface TransactOptions extends WriteOptions {
   /** Labels the writes, in place of the client's tag. */
   tag?: string;
 }
 
-/** Reads the present, which needs no right to history, and makes each read a condition of the commit. */
+type Condition = Schemas["Condition"];
+type Fetched<Value> = { value: Value; condition: Condition };
+type TakeTurn = (wanted: Schemas["TurnRequest"], leftMs: number) => Promise<Schemas["Turn"]>;
+
+const wire = (name: Name): Bytes => bytes(keyFrom(name));
+
+function ignoreFailedCall(error: unknown): undefined {
+  if (!(error instanceof EbbError)) throw error;
+}
+
+/** One run's dealings with the cluster. It reads the present, which needs no right to history. */
 class Attempt implements Source {
-  readonly #conditions: Schemas["Condition"][] = [];
-  /** The first and last timestamps at which all the conditions are known to have held. */
-  #held: [bigint, bigint] | undefined;
+  #fetches = 0;
+  readonly #values = new Map<Name, Fetched<Buffer | undefined>>();
+  readonly #listings = new Map<Name, Fetched<Values>>();
+  /** These and the prefixes are what the function has asked for. More may have been fetched. */
+  readonly #names = new Set<Name>();
+  readonly #prefixes = new Set<Name>();
+  readonly #conditions = new Set<Condition>();
+  #lostRead: unknown;
 
   constructor(
     private readonly db: Ebb,
     private readonly idempotencyKey: string | undefined,
+    private readonly turn: string | undefined,
   ) {}
 
-  get(names: Name[]): Promise<Values> {
-    return this.#reading(async () => {
-      const { as_of, versions } = await this.db.getMany(names.map((name) => bytes(keyFrom(name))));
-      for (const version of versions) {
-        this.#conditions.push({ written: bytes(keyOf(version)), at: version.exists ? version.at : "0" });
+  async get(names: Name[]): Promise<Values> {
+    const unknown = names.filter((name) => !this.#values.has(name));
+    await this.#fetch(unknown, []);
+    return new Map(names.map((name) => [name, this.#use(name, this.#values, this.#names)]));
+  }
+
+  async scan(prefix: Name): Promise<Values> {
+    await this.#fetch([], this.#listings.has(prefix) ? [] : [prefix]);
+    return this.#use(prefix, this.#listings, this.#prefixes);
+  }
+
+  keysRead(): Bytes[] {
+    const listed = [...this.#prefixes].flatMap((prefix) => [...(this.#listings.get(prefix)?.value.keys() ?? [])]);
+    return [...new Set([...this.#names, ...listed])].map(wire);
+  }
+
+  /** Fetches at one time all that an earlier run read. A run that only reads the same again then cannot conflict. */
+  prefetch(earlier: Attempt): Promise<void> {
+    // The run meets the error itself, if it matters.
+    return this.#fetch([...earlier.#names], [...earlier.#prefixes]).catch(ignoreFailedCall);
+  }
+
+  /** Runs the function and commits. It throws Outdated if it should be run again. */
+  async complete<Result>(work: TransactionFunction<Result>, tag: string | undefined): Promise<Result> {
+    const [result, writes] = await run(work, this).catch(async (error: unknown) => {
+      if (!this.#lostRead || error !== this.#lostRead) {
+        await this.#refuseUsedKey();
+        await this.#confirmReads();
       }
-      // A time of 0 may stand for a deletion that has been collected, so it says nothing of earlier moments.
-      const readAt = BigInt(as_of);
-      await this.#fit(versions.map(({ at }) => BigInt(at) || readAt).reduce(later), readAt);
-      return new Map(versions.map((version) => [nameOf(keyOf(version)), valueBytes(version)]));
+      throw error;
     });
+    const conditions = [...this.#conditions];
+    if (writes.size > 0) {
+      await this.#commit(conditions, writes, tag);
+    } else if (this.idempotencyKey !== undefined && conditions.length > 0) {
+      await this.#confirm(conditions.slice(MOST_CONFIRMED));
+      await this.#commit(conditions.slice(0, MOST_CONFIRMED), writes, tag);
+    } else {
+      await this.#confirmReads();
+    }
+    return result;
   }
 
-  scan(prefix: Name): Promise<Values> {
-    return this.#reading(async () => {
-      const span = { prefix: bytes(keyFrom(prefix)) };
-      // A run that writes nothing may never be confirmed, so its first read must be current.
-      const { rows, as_of: since } = await this.db.scanAll({ ...span, linearizable: !this.#held });
-      this.#conditions.push({ unchanged: span, since });
-      await this.#fit(BigInt(since), BigInt(since));
-      return new Map(rows.map((row) => [nameOf(keyOf(row)), valueBytes(row)]));
+  #use<Value>(name: Name, fetched: Map<Name, Fetched<Value>>, used: Set<Name>): Value {
+    const { value, condition } = fetched.get(name) as Fetched<Value>;
+    used.add(name);
+    this.#conditions.add(condition);
+    return value;
+  }
+
+  /** Reads some keys and prefixes at one time. The run's first fetch is current. */
+  async #fetch(names: Name[], prefixes: Name[]): Promise<void> {
+    if (names.length + prefixes.length === 0) return;
+    const { rows, as_of: since } = await this.#reading(async () => {
+      const keys = names.map(wire);
+      if (prefixes.length > 0) {
+        const key = keys.length > 0 ? keys : undefined;
+        const scanned = await this.db.scanAll({ prefix: prefixes.map(wire), key, linearizable: this.#fetches === 0 });
+        const listed = new Set(scanned.rows.map((row) => nameOf(keyOf(row))));
+        const missing = names.filter((name) => !listed.has(name));
+        if (missing.length > 0) await this.db.getMany(missing.map(wire)); // a scan leaves an erased key out, where a get fails
+        return scanned;
+      }
+      const { versions, as_of } = await this.db.getMany(keys);
+      return { rows: versions.filter((version) => version.exists), as_of };
     });
-  }
-
-  async commit(writes: Writes, tag: string | undefined): Promise<void> {
-    const { idempotencyKey } = this;
-    const once = idempotencyKey !== undefined;
-    if (writes.size === 0 && !(once && this.#conditions.length > 0)) return;
-    const txn = { if: this.#conditions, then: wireWrites(writes, bytes), ...(tag === undefined ? {} : { tag }) };
-    await (once ? this.#send({ ...txn, forget_failure: true }, { idempotencyKey }) : this.#send(txn));
-  }
-
-  /**
-   * Takes in a read that held from one timestamp to another. If the others share none of those, it confirms them all.
-   * A get is made beneath any write that is still under way, so a later one may have an earlier timestamp.
-   */
-  async #fit(first: bigint, last: bigint): Promise<void> {
-    this.#held = this.#held ? [later(first, this.#held[0]), earlier(last, this.#held[1])] : [first, last];
-    if (this.#held[0] <= this.#held[1]) return;
-    const at = BigInt((await this.#send({ if: this.#conditions })).at);
-    this.#held = [at, at];
-  }
-
-  async #send(transaction: Txn, options?: WriteOptions): Promise<TxnResult> {
-    try {
-      return await this.db.txn(transaction, options);
-    } catch (error) {
-      if (!(error instanceof EbbError)) throw error;
-      throw error.code === "condition_failed" ? new Outdated() : Object.assign(error, { transaction });
+    this.#fetches++;
+    const present = new Map(rows.map((row) => [nameOf(keyOf(row)), row]));
+    for (const name of names) {
+      const row = present.get(name);
+      // The condition "absent" could fail, and later hold again.
+      const condition = row ? { written: wire(name), at: row.at } : { unchanged: { key: wire(name) }, since };
+      this.#values.set(name, { value: row && valueBytes(row), condition });
+    }
+    for (const prefix of prefixes) {
+      const listed = [...present].filter(([name]) => name.startsWith(prefix));
+      const value = new Map(listed.map(([name, row]) => [name, valueBytes(row)]));
+      this.#listings.set(prefix, { value, condition: { unchanged: { prefix: wire(prefix) }, since } });
     }
   }
 
-  async #reading(read: () => Promise<Values>): Promise<Values> {
+  async #commit(conditions: Condition[], writes: Writes, tag: string | undefined): Promise<void> {
+    const { idempotencyKey } = this;
+    const transaction: Txn = { if: conditions, then: wireWrites(writes, bytes) };
+    if (tag !== undefined) transaction.tag = tag;
+    if (idempotencyKey !== undefined) transaction.forget_failure = true;
+    try {
+      await this.#send(transaction, idempotencyKey);
+    } catch (error) {
+      if (!(error instanceof EbbError)) throw error;
+      if (REFUSALS.includes(error.code) && error.outcome === "not_applied") await this.#confirmReads();
+      throw Object.assign(error, { transaction });
+    }
+  }
+
+  async #confirmReads(): Promise<void> {
+    if (this.#fetches > 1) await this.#confirm([...this.#conditions]);
+    else if (this.turn) await this.#confirm([...this.#conditions]).catch(() => {}); // this only ends the turn
+  }
+
+  /** Each part held from its reads until now, so all of them held when the last read ended. */
+  async #confirm(conditions: Condition[]): Promise<void> {
+    for (let start = 0; start < conditions.length; start += MOST_CONFIRMED) {
+      await this.#reading(() => this.#send({ if: conditions.slice(start, start + MOST_CONFIRMED) }));
+    }
+  }
+
+  /** Throws key_reused if an earlier call has committed. A condition that never holds leaves the key unused. */
+  async #refuseUsedKey(): Promise<void> {
+    const [read] = [...this.#names, ...this.#prefixes];
+    if (this.idempotencyKey === undefined || read === undefined) return;
+    const never: Txn = { if: [{ written: wire(read), is: "less", at: "0" }], forget_failure: true };
+    await this.#send(never, this.idempotencyKey, false).catch((error: unknown) => {
+      if (!(error instanceof Outdated)) throw error;
+    });
+  }
+
+  async #send(transaction: Txn, idempotencyKey?: string, endsTurn = true): Promise<void> {
+    const turn = endsTurn && this.turn;
+    try {
+      await this.db.txn(turn ? { ...transaction, turn } : transaction, { idempotencyKey });
+    } catch (error) {
+      const code = error instanceof EbbError && error.code;
+      if (code === "condition_failed") throw new Outdated();
+      if (!turn || code !== "invalid") throw error;
+      await this.#send(transaction, idempotencyKey, false); // a gateway of release 0.6.0 knows no turns
+    }
+  }
+
+  async #reading<Answer>(read: () => Promise<Answer>): Promise<Answer> {
     try {
       return await read();
     } catch (error) {
       if (!(error instanceof EbbError)) throw error;
       const code = error.code === "unknown_outcome" ? "unavailable" : error.code;
-      throw uncommitted({ ...error.problem, code }, this.idempotencyKey);
+      const failure = uncommitted({ ...error.problem, code }, this.idempotencyKey);
+      this.#lostRead = mayPass(failure) ? failure : undefined;
+      throw failure;
     }
   }
 }
@@ -108,9 +209,10 @@ function uncommitted(problem: Omit<Problem, "outcome">, idempotencyKey: string |
   return Object.assign(new EbbError({ ...problem, outcome }), { idempotencyKey });
 }
 
-/** Runs a function until it commits, or until a conflict finds the time up. */
+/** Runs a function until it commits, or until a conflict finds the time up. After two, it queues for its keys. */
 export async function transact<Result>(
   db: Ebb,
+  takeTurn: TakeTurn,
   work: TransactionFunction<Result>,
   options: TransactOptions,
   timeoutMs: number,
@@ -122,19 +224,30 @@ export async function transact<Result>(
     throw new TypeError("that key serves only the very same transaction; give the error's transaction to txn()");
   }
   const deadline = performance.now() + timeoutMs;
-  for (let pause = 2; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
+  let earlier: Attempt | undefined;
+  let turn: string | undefined;
+  for (let pause = 2, slowestMs = 0; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
+    const began = performance.now();
+    const attempt = new Attempt(db, key, turn);
+    if (earlier) await attempt.prefetch(earlier);
     try {
-      const attempt = new Attempt(db, key);
-      const [result, writes] = await run(work, attempt);
-      await attempt.commit(writes, options.tag);
-      return result;
+      return await attempt.complete(work, options.tag);
     } catch (error) {
       if (!(error instanceof Outdated)) throw error;
     }
+    slowestMs = Math.max(slowestMs, performance.now() - began);
     if (performance.now() + pause >= deadline) {
       const message = `other writers kept changing what the transaction read, for ${timeoutMs} ms`;
       throw uncommitted({ code: "conflict", message }, key);
     }
     await sleep(Math.random() * pause);
+    const keys = earlier ? attempt.keysRead() : [];
+    if (keys.length > 0) {
+      // A turn gives fairness, and nothing else rests on it.
+      const wanted = { keys, needs_ms: Math.floor(slowestMs), ...(turn && { turn }) };
+      turn =
+        (await takeTurn(wanted, Math.max(deadline - performance.now(), pause)).catch(ignoreFailedCall))?.turn ?? turn;
+    }
+    earlier = attempt;
   }
 }

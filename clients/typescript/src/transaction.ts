@@ -2,7 +2,8 @@
 import type { Bytes, Schemas } from "./types.js";
 
 /**
- * One run of a transaction function. Its reads show one state of the database, with the run's own writes.
+ * One run of a transaction function. Its reads include the run's own writes.
+ * The run whose result or error is returned has seen one state of the database. An earlier one may have seen several.
  * After a read has failed the run writes nothing, even if the function catches the error.
  */
 export interface Transaction {
@@ -33,7 +34,7 @@ export class Outdated extends Error {
   override readonly message = "what the transaction read has changed, so its function will be run again";
 }
 
-/** The reads of one run, which all show one state. One that cannot throws Outdated. They are made one at a time. */
+/** The reads of one run, which are made one at a time. One that finds the earlier ones changed may throw Outdated. */
 export interface Source {
   get(names: Name[]): Promise<Values>;
   scan(prefix: Name): Promise<Values>;
@@ -48,10 +49,18 @@ function copyOf(data: Data): Buffer {
 export const nameOf = (key: Data): Name => copyOf(key).toString("latin1");
 export const keyFrom = (name: Name): Buffer => Buffer.from(name, "latin1");
 
+const fits = (number: bigint): boolean => BigInt.asIntN(64, number) === number;
+
+/** Adds as a node does, and refuses what it would. */
 function sum(name: Name, value: Buffer | undefined, amount: bigint): Buffer {
   const digits = value?.toString() ?? "0";
-  if (!/^-?[0-9]+$/.test(digits)) {
-    throw new TypeError(`the value of ${keyFrom(name)} is not a whole number, so nothing can be added to it`);
+  if (!/^[-+]?[0-9]+$/.test(digits) || !fits(BigInt(digits))) {
+    throw new TypeError(
+      `the value of ${keyFrom(name)} is not a whole number of 64 bits, so nothing can be added to it`,
+    );
+  }
+  if (!fits(amount) || !fits(BigInt(digits) + amount)) {
+    throw new RangeError(`adding ${amount} to ${keyFrom(name)} would overflow 64 bits`);
   }
   return Buffer.from(`${BigInt(digits) + amount}`);
 }
@@ -85,7 +94,7 @@ class Run implements Transaction {
   pending = 0;
   readonly #source: Source;
   readonly #read: Values = new Map();
-  /** Reads take turns, since each is checked against those before it. */
+  /** Reads take turns, so that each knows what those before it have fetched. */
   #reading: Promise<unknown> = Promise.resolve();
   #ended = false;
 

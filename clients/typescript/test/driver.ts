@@ -2,13 +2,14 @@
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { json } from "node:stream/consumers";
-import { Ebb } from "ebb-client";
+import { Ebb, EbbError, type Transaction, type Txn } from "ebb-client";
 
 const db = new Ebb({
   endpoints: `${process.env.EBB_URLS}`.split(","),
   token: process.env.EBB_TOKEN,
   ca: process.env.EBB_CA && readFileSync(process.env.EBB_CA),
   timeoutMs: process.argv[2] === "calls" ? 20_000 : undefined,
+  direct: process.argv[2] !== "functions",
 });
 
 async function together(workers: number, work: (worker: number) => Promise<void>): Promise<void> {
@@ -110,5 +111,47 @@ async function calls(): Promise<void> {
   for await (const line of createInterface(process.stdin)) console.log(`${await call(line.split(" ")).catch(String)}`);
 }
 
-await { incident, load, calls }[process.argv[2] as "load"]();
+interface Described {
+  key?: string;
+  reads: string[];
+  unless: string;
+  writes?: Record<string, string>;
+  receipt: string;
+  txn?: Txn;
+}
+
+async function runFunction(f: Described): Promise<object> {
+  const work = async (tx: Transaction) => {
+    const seen: Record<string, string>[] = [];
+    for (const read of f.reads) {
+      const rows = read.endsWith("/") ? await tx.scan(read) : [[read, await tx.get(read)]];
+      seen.push(Object.fromEntries(rows.filter(([, value]) => value).map((row) => row.map(String))));
+    }
+    for (const [key, value] of Object.entries(f.writes ?? {})) {
+      if (value) tx.put(key, value);
+      else tx.delete(key);
+      tx.put(f.receipt, JSON.stringify(seen));
+    }
+    return seen.some((rows) => f.unless in rows) ? Promise.reject(seen) : seen;
+  };
+  const options = { idempotencyKey: f.key };
+  try {
+    return {
+      How: "returned",
+      Seen: await (f.txn ? db.txn(f.txn, options).then(() => []) : db.transact(work, options)),
+    };
+  } catch (error) {
+    if (error instanceof EbbError) return { How: error.code === "key_reused" ? error.code : error.outcome };
+    if (Array.isArray(error)) return { How: "raised", Seen: error };
+    throw error;
+  }
+}
+
+/** Runs the transaction function that each line of standard input describes, and prints how it ended. */
+async function functions(): Promise<void> {
+  for await (const line of createInterface(process.stdin))
+    console.log(JSON.stringify(await runFunction(JSON.parse(line))));
+}
+
+await { incident, load, calls, functions }[process.argv[2] as "load"]();
 db.close();

@@ -6,7 +6,7 @@ import { Ebb, EbbError, type Transaction } from "ebb-client";
 const KEYS = ["a1", "a2", "b1", "b2", "c1"];
 
 type Wrapped = { base64: string };
-type Condition = { written: Wrapped; at: string } | { unchanged: { prefix: Wrapped }; since: string };
+type Condition = { written: Wrapped; at: string } | { unchanged: Record<string, Wrapped>; since: string };
 type Seen = [key: string, value: string | undefined][];
 
 const under = (prefix: string): string[] => KEYS.filter((key) => key.startsWith(prefix));
@@ -18,6 +18,7 @@ class Model {
   readonly clocks = new Map<string, number>();
   writesLeft = 8;
   committed = false;
+  readonly states = [new Map<string, string | undefined>()];
 
   constructor(private state: number) {}
 
@@ -43,15 +44,12 @@ class Model {
       const keys = this.sample(2);
       const at = this.stamp(keys);
       for (const key of keys) this.versions.push(this.random(3) ? { key, at, value: `${at}` } : { key, at });
+      this.states.push(new Map(KEYS.map((key) => [key, this.version(key).value])));
     }
   }
 
   version(key: string, at = Infinity): Model["versions"][number] {
     return this.versions.filter((version) => version.key === key && version.at <= at).at(-1) ?? assert.fail(key);
-  }
-
-  shows(seen: Seen, at: number): boolean {
-    return seen.every(([key, value]) => this.version(key, at).value === value);
   }
 
   getMany = async (wrapped: Wrapped[]): Promise<object> => {
@@ -65,16 +63,17 @@ class Model {
     return { as_of: `${this.stamp(keys)}`, versions };
   };
 
-  scanAll = async ({ prefix, linearizable }: { prefix: Wrapped; linearizable?: boolean }): Promise<object> => {
+  scanAll = async (query: { prefix: Wrapped[]; key?: Wrapped[]; linearizable: boolean }): Promise<object> => {
     this.othersWrite();
-    const keys = under(unwrap(prefix));
-    const at = Math.max(1, this.stamp(keys) - (linearizable ? 0 : this.random(6)));
+    const keys = [...new Set([...query.prefix, ...(query.key ?? [])].map(unwrap).flatMap(under))].sort();
+    const at = Math.max(1, this.stamp(keys) - (query.linearizable ? 0 : this.random(6)));
     return { as_of: `${at}`, rows: keys.map((key) => this.version(key, at)).filter(({ value }) => value) };
   };
 
   txn = async (request: { if: Condition[] }): Promise<object> => {
     this.othersWrite();
-    const keysOf = (c: Condition) => ("written" in c ? [unwrap(c.written)] : under(unwrap(c.unchanged.prefix)));
+    const keysOf = (c: Condition) =>
+      "written" in c ? [unwrap(c.written)] : Object.values(c.unchanged).map(unwrap).flatMap(under);
     const holds = (c: Condition) =>
       keysOf(c).every((key) => {
         const { at, value } = this.version(key);
@@ -97,22 +96,24 @@ async function read(model: Model, tx: Transaction): Promise<Seen> {
   return keys.map((key, i) => [key, values[i]?.toString()]);
 }
 
-test("every run sees one state, and commits only on what is current", async (t) => {
-  const db = new Ebb({ endpoints: `${process.env.EBB_URLS}`.split(","), timeoutMs: 600_000 }); // never called
-  t.after(() => db.close());
-  for (let seed = 0; seed < 1000; seed++) {
+test("what a function returns, throws or commits rests on one state during the call", async () => {
+  const db = new Ebb({ endpoints: `${process.env.EBB_URLS}`.split(","), timeoutMs: 600_000 });
+  db.close(); // so that it gets no turns
+  for (let seed = 0; seed < 3000; seed++) {
     const model = new Model(seed);
+    const [end, reads] = [["write", "return", "throw"][seed % 3], 1 + model.random(4)];
     Object.assign(db, { getMany: model.getMany, scanAll: model.scanAll, txn: model.txn });
-    const last = await db.transact(async (tx) => {
+    model.othersWrite();
+    const began = model.states.length - 1;
+    const work = async (tx: Transaction) => {
       const seen: Seen = [];
-      for (let reads = 0; reads < 4; reads++) {
-        seen.push(...(await read(model, tx)));
-        const fits = model.versions.some(({ at }) => model.shows(seen, at));
-        assert(fits, `seed ${seed}: no state has ${seen}`);
-      }
-      tx.put("out", "");
-      return seen;
-    });
-    assert(model.committed && model.shows(last, Infinity), `seed ${seed}: it committed on ${last}`);
+      for (let i = 0; i < reads; i++) seen.push(...(await read(model, tx)));
+      if (end === "write") tx.put("out", "");
+      return end === "throw" ? Promise.reject(seen) : seen;
+    };
+    const last: Seen = await db.transact(work).catch((error) => (Array.isArray(error) ? error : Promise.reject(error)));
+    const states = model.states.slice(end === "write" ? -1 : began);
+    const shown = states.some((state) => last.every(([key, value]) => state.get(key) === value));
+    assert(shown && model.committed === (end === "write"), `seed ${seed}: it ended on ${last}`);
   }
 });

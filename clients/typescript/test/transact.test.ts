@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Ebb, EbbError, type Transaction } from "ebb-client";
 
 function open(t: TestContext): Ebb {
@@ -217,4 +218,90 @@ test("a key that the client made up settles only the transaction that it was mad
   await assert.rejects(db.transact(issue, { idempotencyKey }), /very same transaction/);
   assert.equal((await db.txn(transaction, { idempotencyKey })).replayed, true);
   assert.equal((await db.count({ prefix: "lost/invoice/" })).count, 1);
+});
+
+test("a redelivery learns that its key has committed, though its function throws", async (t) => {
+  const db = open(t);
+  const pay = async (tx: Transaction) => {
+    if (Number((await tx.get("once/funds")) ?? 0) < 50) throw new RangeError();
+    tx.add("once/funds", -50n);
+  };
+  const deliver = () => db.transact(pay, { idempotencyKey: "payment" });
+  await assert.rejects(deliver(), RangeError); // which leaves the key unused
+  await db.put("once/funds", "70");
+  await deliver();
+  await assert.rejects(deliver(), { code: "key_reused" });
+});
+
+test("each read is confirmed once, however many there are", async (t) => {
+  const db = open(t);
+  const read = async (tx: Transaction) => {
+    for (let part = 0; part < 12; part++)
+      await tx.getMany(Array.from({ length: 1000 }, (_, n) => `gone/many/${part}/${n}`));
+  };
+  const { mock } = t.mock.method(db, "txn");
+  for (const idempotencyKey of [undefined, "many"]) await db.transact(read, { idempotencyKey });
+  assert.equal(mock.calls.flatMap((call) => call.arguments[0].if).length, 2 * 12000);
+});
+
+test("a function that only reads ends, though its keys change during every run", async (t) => {
+  const db = open(t);
+  let runs = 0;
+  const total = await db.transact(async (tx) => {
+    const busy = Number((await tx.get("half/busy")) ?? 0);
+    assert(++runs < 3);
+    await db.txn({
+      then: [
+        { add: "half/busy", amount: "1" },
+        { add: "half/rows/1", amount: "-1" },
+      ],
+    });
+    return busy + Number((await tx.scan("half/rows/"))[0]?.[1]);
+  });
+  assert.equal(total, 0);
+});
+
+test("a key that is erased between two runs is not read as absent", async (t) => {
+  const db = open(t);
+  const read = async (tx: Transaction) => {
+    await tx.get("gone/erased");
+    await tx.scan("gone/rows/");
+    await db.add("gone/rows/1", 1n);
+    db.getMany = () => Promise.reject(new EbbError({ code: "erased", outcome: "not_applied", message: "" }));
+  };
+  await assert.rejects(db.transact(read), { code: "erased" });
+});
+
+test("a slow function gets its turn at a key that others keep writing", async (t) => {
+  const db = open(t);
+  let done = false;
+  const keepWriting = async () => {
+    while (!done) await db.add("turn/busy", 1n);
+  };
+  const slow = async (tx: Transaction) => {
+    tx.put("turn/busy", (await tx.get("turn/busy")) ?? "0");
+    await sleep(400); // which is longer than the shortest turn
+  };
+  const writers = Promise.all([keepWriting(), keepWriting()]);
+  try {
+    for (const idempotencyKey of [undefined, "slow"]) await db.transact(slow, { idempotencyKey });
+  } finally {
+    done = true;
+    await writers;
+  }
+});
+
+test("a put and an add come to what a node would make of them", async (t) => {
+  const db = open(t);
+  const cases = { "+5": 1n, "-007": 1n, [`${2n ** 63n - 1n}`]: 1n, [`${2n ** 63n}`]: -1n, "1_0": 1n, "5\n": 1n };
+  for (const [value, amount] of Object.entries(cases)) {
+    await db.put("copy/sum", value);
+    const byNode = await db.add("copy/sum", amount).then(String, () => "refused");
+    const inFunction = db.transact((tx) => {
+      tx.put("copy/sum", value);
+      tx.add("copy/sum", amount);
+    });
+    const stored = async () => (await db.get("copy/sum")).value;
+    assert.equal(await inFunction.then(stored, () => "refused"), byNode, value);
+  }
 });

@@ -59,6 +59,8 @@ const (
 	GateRulings Gate = Version7
 	// GateReversals is for ChainsQuery.ties. It would let a repair take back an add that a fix has reversed.
 	GateReversals Gate = Version7
+	// GateTurns is for a transaction that has a claim and does not yield. It would have it wait for its own turn to run out.
+	GateTurns Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

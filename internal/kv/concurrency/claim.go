@@ -109,7 +109,7 @@ func (m *Manager) awaitsClaim(g *Guard, owner uint64) bool {
 	case owner != 0:
 		return m.term.holds.hasRival(g.Keys(), owner, math.MaxInt64, m.replica.Now())
 	}
-	return m.term.holds.hasRival(g.Written(), 0, g.Age, m.replica.Now())
+	return m.term.holds.hasRival(g.Written(), g.Txn().GetClaim(), g.Age, m.replica.Now())
 }
 
 // UseClaims uses up a transaction's claims, and reports whether it may go on or must yield to another's.

@@ -33,6 +33,8 @@ type Access struct {
 	// Claims: other callers' turns, and those who wait for one. Owner is set if the request is itself a claim.
 	Claims bool
 	Owner  uint64
+	// Turns: other callers' turns, but not those who wait for one. They may be waiting for this request's own.
+	Turns bool
 	// Holding says that the request's attempt may have locks in other ranges.
 	Holding bool
 	// Brief says that it can do without some of its keys. It waits as if Holding, but for no stuck lock, and then goes ahead in place of giving way.
@@ -91,7 +93,7 @@ func (m *Manager) obstacle(g *Guard, a Access) (o obstacle) {
 	if w := m.queue.ahead(g, a); w != nil {
 		return obstacle{why: "older requests for the same keys", older: true, claim: w.behindClaim, hopeless: w.GetGet().GetClaim() != nil, waiter: w}
 	}
-	if a.Claims && m.awaitsClaim(g, a.Owner) {
+	if (a.Claims || a.Turns) && m.awaitsClaim(g, a.Owner) {
 		return obstacle{why: "another client's turn at the key", older: true, claim: true, hopeless: true}
 	}
 	for _, l := range m.replica.Locks().All() {
@@ -135,5 +137,6 @@ func (g *Guard) conflicts(other *Guard) bool {
 
 // WriteAccess returns what a transaction's part must wait for.
 func WriteAccess(t *pb.Txn, holding bool) Access {
-	return Access{Holds: true, Claims: !t.GetYields() && t != nil, Holding: holding}
+	waits := !t.GetYields() && t != nil
+	return Access{Holds: true, Claims: waits && t.Claim == 0, Turns: waits && t.Claim != 0, Holding: holding}
 }

@@ -31,7 +31,8 @@ type TxnRequest struct {
 	Force bool         `json:"force,omitzero" doc:"Lets the writes lower or delete counters. It needs the admin right over the keys written."`
 	Reads []SpanChoice `json:"reads,omitzero" doc:"Spans to read in the state that the conditions saw. They may hold about 4 MiB."`
 
-	ForgetFailure bool `json:"forget_failure,omitzero" doc:"A condition that fails leaves the idempotency key unused, for the transaction that you compute next. It rules out else."`
+	ForgetFailure bool   `json:"forget_failure,omitzero" doc:"A condition that fails leaves the idempotency key unused, for the transaction that you compute next. It rules out else. A copy that is still on its way may yet apply, if the condition can come to hold."`
+	Turn          string `json:"turn,omitzero" doc:"A turn from /turns, which the transaction ends."`
 }
 
 // Condition has one of its first seven members, and what that one goes with.
@@ -116,11 +117,12 @@ type TxnResult struct {
 
 func (in *TxnRequest) txn(key string) (client.Txn, error) {
 	t := client.Txn{Tag: in.Tag, Force: in.Force, IdempotencyKey: key, ForgetFailure: in.ForgetFailure}
-	var errs [4]error
+	var errs [5]error
 	t.If, errs[0] = convertAll("if", in.If, (*Condition).condition)
 	t.Then, errs[1] = convertAll("then", in.Then, (*Write).write)
 	t.Else, errs[2] = convertAll("else", in.Else, (*Write).write)
 	t.Reads, errs[3] = convertAll("reads", in.Reads, (*SpanChoice).span)
+	t.Turn, errs[4] = parseTurn(in.Turn)
 	return t, cmp.Or(errs[:]...)
 }
 

@@ -13,7 +13,7 @@ from ._encoding import binary, scalar, with_query
 from ._error import EbbError, ErasedWarning, unanswered
 from ._keys import dated_key, fixed_time, new_key, using_key
 from ._nodes import Nodes, Request
-from ._resend import may_pass, resend
+from ._resend import failure_is_final, may_pass, resend
 from ._routes import first_key, key_in
 from ._transact import transact
 from ._transaction import Result, Transaction
@@ -88,7 +88,7 @@ class Ebb:
         key = dated_key(self._nodes.seen) if idempotency_key is None else idempotency_key
         with using_key(key, given=idempotency_key is not None):
             request = Request("POST", "/v1/txn", {"tag": self._tag, **txn}, key, TRY, key=first_key(txn))
-            return cast(schema.TxnResult, self._ask(request, changes=True))
+            return cast(schema.TxnResult, self._ask(request, changes=True, final=failure_is_final(txn)))
 
     def transact(
         self, function: Callable[[Transaction], Result], *, tag: str | None = None, idempotency_key: str | None = None
@@ -98,7 +98,7 @@ class Ebb:
         It is run again if another writer has changed what it read, so it should have no other effects. If a call with
         the same idempotency key has committed, the error has the code "key_reused", and nothing is written.
         """
-        return transact(self, function, tag, idempotency_key, self._timeout)
+        return transact(self, self._take_turn, function, tag, idempotency_key, self._timeout)
 
     def put(self, key: str | bytes, value: str | bytes, *, idempotency_key: str | None = None) -> str:
         """Set a key's value, and return the commit timestamp."""
@@ -180,9 +180,9 @@ class Ebb:
         if query.get("until"):
             rest["until"] = self.timestamp(query["until"])
 
-        def start(left: float, in_doubt: bool) -> tuple[list[Any], Generator[Any, None, None]]:
-            # The first try leaves time for another, in case its connection is dead.
-            events = self._feed_once(rest, left if in_doubt else left / 3)
+        def start(left: float, _: bool) -> tuple[list[Any], Generator[Any, None, None]]:
+            # Short tries get past dead connections. Two thirds of the time are kept for a node that is only slow.
+            events = self._feed_once(rest, self._timeout / 6 if left > self._timeout * 2 / 3 else left)
             return list(islice(events, 1)), events
 
         while True:
@@ -367,7 +367,10 @@ class Ebb:
                     return
         raise unanswered("the feed was cut short", may_have_arrived=True)
 
-    def _ask(self, request: Request, *, changes: bool = False) -> Any:
+    def _take_turn(self, wanted: schema.TurnRequest, left: float) -> schema.Turn:
+        return cast(schema.Turn, self._nodes.ask(Request("POST", "/v1/turns", wanted, timeout=left), left))
+
+    def _ask(self, request: Request, *, changes: bool = False, final: bool = True) -> Any:
         def attempt(left: float, _: bool) -> Any:
             nonlocal request
             this_try = request
@@ -375,7 +378,7 @@ class Ebb:
                 request = replace(request, key=None)
             return self._nodes.ask(this_try, left)
 
-        return resend(self._timeout, attempt, changes=changes)
+        return resend(self._timeout, attempt, changes=changes, final=final)
 
     def _change(self, path: str, body: object, method: str = "POST") -> Any:
         """Change the cluster's records. The tries that may have applied share one name, so only one of them does."""

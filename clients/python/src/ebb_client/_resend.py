@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from ._error import EbbError, unanswered
+from .schema import TxnRequest
 
 LONGEST_PAUSE = 0.5
 # A last try with less time than this would only turn a clear refusal into an unknown outcome.
@@ -17,13 +18,24 @@ def may_pass(error: EbbError) -> bool:
     return error.code in ("unavailable", "overloaded", "unknown_outcome")
 
 
-def resend(timeout: float, attempt: Callable[[float, bool], Answer], *, changes: bool) -> Answer:
+def failure_is_final(txn: TxnRequest) -> bool:
+    """Report whether no copy of a transaction can write once its conditions have failed.
+
+    Either the failure is remembered with its key, or they are all of kinds that never come to hold again.
+    """
+    if not txn.get("forget_failure") or not txn.get("then"):
+        return True
+    return all("unchanged" in c or (c.get("at", "0") != "0" and "is" not in c) for c in txn.get("if") or [])
+
+
+def resend(timeout: float, attempt: Callable[[float, bool], Answer], *, changes: bool, final: bool = True) -> Answer:
     """Make tries until one is answered or the time is up.
 
     A try is told how long it has, and whether an earlier one may have applied.
 
     A node's "not_applied" speaks only of the try that it refused. So once a try has been lost, the outcome of a change
-    stays unknown, unless a later answer tells of the transaction or the rewind itself.
+    stays unknown, unless a later answer tells of the transaction or the rewind itself. A failed condition does that
+    only if it is `final`.
     """
     deadline, pause, in_doubt = time.monotonic() + timeout, 0.001, False
     while True:
@@ -33,6 +45,7 @@ def resend(timeout: float, attempt: Callable[[float, bool], Answer], *, changes:
             in_doubt = in_doubt or error.outcome != "not_applied"
             if not may_pass(error) or time.monotonic() + pause >= deadline:
                 settled = "txn" in error.problem or "rewind" in error.problem or error.code == "key_reused"
+                settled = settled and (final or error.code != "condition_failed")
                 erased_in_doubt = error.code == "erased" and error.outcome == "unknown"
                 if changes and in_doubt and not settled and not erased_in_doubt:
                     message = f"the call may or may not have been applied; its last try ended with: {error}"

@@ -1,11 +1,14 @@
 """One run of a transaction function. Where its reads come from, and what becomes of its writes, is up to the caller."""
 
+import re
 from collections.abc import Callable, Mapping, Sequence
 from types import AsyncGeneratorType, GeneratorType
 from typing import Protocol, TypeAlias, TypeVar
 
 from . import schema
 from ._error import EbbError
+
+NUMBERS = range(-(1 << 63), 1 << 63)
 
 Result = TypeVar("Result")
 Write: TypeAlias = bytes | int | None
@@ -17,7 +20,7 @@ class Outdated(BaseException):
 
 
 class Source(Protocol):
-    """The reads of one run, which all show one state. One that cannot raises Outdated."""
+    """The reads of one run. One that finds the earlier ones changed may raise Outdated."""
 
     def get(self, keys: list[bytes]) -> list[bytes | None]: ...
 
@@ -33,9 +36,12 @@ def _bytes(data: str | bytes) -> bytes:
 
 
 def _sum(key: bytes, value: bytes | None, amount: int) -> bytes:
+    """Add as a node does, and refuse what it would."""
     number = value if value is not None else b"0"
-    if not number.removeprefix(b"-").isdigit():
-        raise ValueError(f"the value of {key!r} is not a whole number, so nothing can be added to it")
+    if not re.fullmatch(b"[-+]?[0-9]+", number) or int(number) not in NUMBERS:
+        raise ValueError(f"the value of {key!r} is not a whole number of 64 bits, so nothing can be added to it")
+    if amount not in NUMBERS or int(number) + amount not in NUMBERS:
+        raise ValueError(f"adding {amount} to {key!r} would overflow 64 bits")
     return b"%d" % (int(number) + amount)
 
 
@@ -65,8 +71,9 @@ def wire_writes(writes: Mapping[bytes, Write], encode: Callable[[bytes], schema.
 
 
 class Transaction:
-    """One run of a transaction function. Its reads show one state of the database, with the run's own writes.
+    """One run of a transaction function. Its reads include the run's own writes.
 
+    The run whose result or error is returned has seen one state of the database. An earlier one may have seen several.
     After a read has failed the run writes nothing, even if the function catches the error.
     """
 
