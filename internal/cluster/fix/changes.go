@@ -23,9 +23,10 @@ func (p *pass) listChanges(ctx context.Context, spans []*pb.Span, since int64, k
 		return &pb.Request{Pinned: true, Op: &pb.Request_Page{Page: &pb.Page{Spans: spans, At: p.at, Query: &pb.Page_Fix{Fix: q}}}}
 	}
 	for len(spans) > 0 {
+		asked := spans[:spansAtOnce(spans)]
 		var rest []*pb.Span
 		err := p.persist(ctx, func(ctx context.Context, _ int) error {
-			division, err := p.Router.Divide(ctx, spans)
+			division, err := p.Router.Divide(ctx, asked)
 			if err != nil {
 				return err
 			}
@@ -48,9 +49,17 @@ func (p *pass) listChanges(ctx context.Context, spans []*pb.Span, since int64, k
 		if err != nil {
 			return nil, err
 		}
-		spans = keys.Normalize(rest)
+		spans = append(keys.Normalize(rest), spans[len(asked):]...)
 	}
 	return erased.Spans(), nil
+}
+
+// spansAtOnce returns how many of some spans one request can have. It leaves room for those that the ranges' bounds cut in two.
+func spansAtOnce(spans []*pb.Span) (n int) {
+	for size := 0; n < min(len(spans), keys.MaxRewindSpans/2) && size < keys.MaxSpanBytes/2; n++ {
+		size += spans[n].SizeVT()
+	}
+	return n
 }
 
 // readNumbers gives take those of some keys that exist.
