@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"maps"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/google/btree"
@@ -19,26 +19,23 @@ import (
 // Each reads from one snapshot, and sees the writes of those drafted before it. It is safe for concurrent use.
 //
 // A transaction commits only if no key that it read, put or deleted has been written since its snapshot, other than by the
-// draft. That includes keys that it found absent, and spans that it scanned. If one is left out, so are those that read its
-// writes. An add has no condition, which suits busy balances.
+// draft. That includes keys that it found absent, and spans that it scanned. If one is left out, so are the later ones that read
+// its writes, or that write what it read. An add has no condition, which suits busy balances.
 type Draft struct {
 	c *Client
+	// nonce tells its functions' transactions from those of another draft, which may have read the same at the same timestamp.
+	nonce string
 
 	mu      sync.Mutex
 	content pb.DraftContent
-	// functions has the function of each transaction, or nil for one that was appended.
-	functions []DraftFunc
-	bytes     int
+	// steps has one for each transaction, in order, and between them those that make none in this draft.
+	steps []draftStep
+	bytes int
 	// written has what the first indexed transactions make of each key.
 	written *btree.BTreeG[*draftedKey]
 	indexed int
 
-	// committing is held by Commit. Once that has run functions again, rest is its latest draft, which stands for the first replaced transactions.
-	committing sync.Mutex
-	rest       *Draft
-	replaced   int
-	// token is that of a fix which Commit may have started, and has not seen end.
-	token string
+	draftProgress
 }
 
 // DraftFunc reads what it needs, and returns the writes of one transaction, or none. It may be run again, so it should have no
@@ -49,21 +46,26 @@ type DraftFunc func(r *DraftReader) ([]Write, error)
 type draftedKey struct {
 	key   []byte
 	write *pb.Write
+	// adds says that there are adds after write, though they may sum to 0.
 	added int64
+	adds  bool
 	// by is the position of the last transaction that wrote it.
 	by int
 }
 
 // Draft returns an empty draft.
 func (f Fixes) Draft() *Draft {
-	return &Draft{c: f.c, written: btree.NewG(16, func(a, b *draftedKey) bool { return bytes.Compare(a.key, b.key) < 0 })}
+	return &Draft{
+		c: f.c, nonce: strconv.FormatUint(f.c.rt.Uint64(), 36), draftProgress: draftProgress{committing: new(sync.Mutex)},
+		written: btree.NewG(16, func(a, b *draftedKey) bool { return bytes.Compare(a.key, b.key) < 0 }),
+	}
 }
 
 // Len returns the number of transactions.
 func (d *Draft) Len() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.functions)
+	return len(d.content.Transactions)
 }
 
 // Update drafts what Client.Update would commit.
@@ -81,16 +83,22 @@ func (d *Draft) Update(ctx context.Context, keys [][]byte, f func(current []Vers
 // Transact runs f, and adds its transaction to the draft. It returns f's error, and then adds nothing.
 func (d *Draft) Transact(ctx context.Context, f DraftFunc) error {
 	for {
-		r := &DraftReader{ctx: ctx, draft: d, position: d.Len()}
-		writes, err := f(r)
-		if err = cmp.Or(r.err, err); err == nil && len(writes) > 0 && r.txn.ReadAt == 0 {
-			r.txn.ReadAt, err = d.c.Now(ctx)
-		}
-		r.txn.Writes = writes
+		r, err := d.run(ctx, f)
 		if stale, err := d.conclude(r, f, err); !stale {
 			return err
 		}
 	}
+}
+
+// run runs a function once, and leaves its transaction in the reader.
+func (d *Draft) run(ctx context.Context, f DraftFunc) (*DraftReader, error) {
+	r := &DraftReader{ctx: ctx, draft: d, position: d.Len(), txn: DraftTxn{Nonce: d.nonce}}
+	writes, err := f(r)
+	if cmp.Or(r.err, err) == nil && len(writes) > 0 && r.txn.ReadAt == 0 {
+		r.txn.ReadAt, r.err = d.c.Now(ctx)
+	}
+	r.txn.Writes = writes
+	return r, cmp.Or(r.err, err)
 }
 
 // conclude adds what a function returned, unless another has meanwhile drafted a write to something that it read.
@@ -102,8 +110,11 @@ func (d *Draft) conclude(r *DraftReader, f DraftFunc, failed error) (stale bool,
 			return true, nil
 		}
 	}
-	if failed != nil || len(r.txn.Writes) == 0 {
+	if failed != nil {
 		return false, failed
+	} else if len(r.txn.Writes) == 0 {
+		d.steps = append(d.steps, draftStep{f, footprintOf(r.txn), stepSilent})
+		return false, nil
 	}
 	return false, d.add(r.txn, f)
 }
@@ -115,6 +126,8 @@ type DraftTxn struct {
 	Reads     [][]byte
 	ReadSpans []Span
 	Writes    []Write
+	// Nonce is any text. Transactions that agree in every field count as one, which commits once, so give each draft a random one.
+	Nonce string
 }
 
 // Append adds a transaction that was computed elsewhere. It must have taken the earlier ones' writes into account.
@@ -140,22 +153,23 @@ func (d *Draft) add(t DraftTxn, f DraftFunc) error {
 	if err != nil {
 		return failure(context.Background(), err)
 	}
-	wire := (&pb.DraftTxn{ReadAt: int64(t.ReadAt), ReadKeys: t.Reads, ReadSpans: txn.Reads, Writes: txn.Then}).CloneVT()
+	wire := (&pb.DraftTxn{ReadAt: int64(t.ReadAt), ReadKeys: t.Reads, ReadSpans: txn.Reads, Writes: txn.Then, Nonce: []byte(t.Nonce)}).CloneVT()
 	size := (&pb.DraftContent{Transactions: []*pb.DraftTxn{wire}}).SizeVT()
 	if d.bytes+size > keys.MaxDraftBytes {
 		return errLargeDraft()
 	}
-	d.content.Transactions, d.functions, d.bytes = append(d.content.Transactions, wire), append(d.functions, f), d.bytes+size
+	d.content.Transactions, d.bytes = append(d.content.Transactions, wire), d.bytes+size
+	d.steps = append(d.steps, draftStep{f, footprintOf(draftTxnOf(wire)), stepDrafted})
 	return nil
 }
 
 // within returns what the draft has written in a span. The caller holds mu.
 func (d *Draft) within(span Span) (found []draftedKey) {
-	for ; d.indexed < len(d.functions); d.indexed++ {
+	for ; d.indexed < len(d.content.Transactions); d.indexed++ {
 		for _, w := range d.content.Transactions[d.indexed].Writes {
 			k := &draftedKey{key: w.Key, write: w, by: d.indexed}
 			if earlier, _ := d.written.ReplaceOrInsert(k); w.Kind == pb.Write_ADD {
-				if k.write, k.added = nil, w.Amount; earlier != nil {
+				if k.write, k.added, k.adds = nil, w.Amount, true; earlier != nil {
 					k.write, k.added = earlier.write, earlier.added+w.Amount
 				}
 			}
@@ -179,6 +193,7 @@ type DraftReader struct {
 	// position is how many transactions the draft had at first.
 	position int
 	txn      DraftTxn
+	erased   []Span
 	err      error
 }
 
@@ -200,6 +215,7 @@ func (r *DraftReader) Get(keys ...[]byte) ([]Version, error) {
 }
 
 // Scan returns the rows of a span, in key order. Any later write there leaves the transaction out, so keep the span narrow.
+// It leaves out erased keys, as Client.Scan does.
 func (r *DraftReader) Scan(span Span) ([]Row, error) {
 	listing := r.draft.c.Scan(r.ctx, []Span{span}, ScanOptions{At: cmp.Or(r.txn.ReadAt, AsOfNow)})
 	rows, err := listing.Collect()
@@ -207,6 +223,7 @@ func (r *DraftReader) Scan(span Span) ([]Row, error) {
 		return nil, r.fail(err)
 	}
 	r.txn.ReadAt, r.txn.ReadSpans = listing.At(), append(r.txn.ReadSpans, Span{bytes.Clone(span.Start), bytes.Clone(span.End)})
+	r.erased = append(r.erased, listing.Erased()...)
 	for _, drafted := range r.drafted(span) {
 		var v Version
 		i, found := slices.BinarySearchFunc(rows, drafted.key, func(row Row, key []byte) int { return bytes.Compare(row.Key, key) })
@@ -223,6 +240,9 @@ func (r *DraftReader) Scan(span Span) ([]Row, error) {
 	return rows, nil
 }
 
+// Erased returns the spans that its scans have left out, because they have been erased.
+func (r *DraftReader) Erased() []Span { return r.erased }
+
 func (r *DraftReader) fail(err error) error {
 	r.err = cmp.Or(r.err, err)
 	return err
@@ -238,7 +258,7 @@ func (r *DraftReader) drafted(span Span) []draftedKey {
 func (k draftedKey) over(stored Version) (Version, error) {
 	v := Version{Exists: stored.Exists, Value: stored.Value}
 	if k.write != nil {
-		if v = (Version{Exists: k.write.Kind == pb.Write_PUT, Value: bytes.Clone(k.write.Value)}); k.added == 0 {
+		if v = (Version{Exists: k.write.Kind == pb.Write_PUT, Value: bytes.Clone(k.write.Value)}); !k.adds {
 			return v, nil
 		}
 	}
@@ -252,98 +272,22 @@ func (k draftedKey) over(stored Version) (Version, error) {
 
 // All yields the transactions so far, in order. They share the draft's memory.
 func (d *Draft) All() iter.Seq[DraftTxn] {
-	write := func(w *pb.Write) Write { return Write{kind: w.Kind, key: w.Key, value: w.Value, amount: w.Amount} }
 	return func(yield func(DraftTxn) bool) {
 		for _, t := range d.transactions() {
-			if !yield(DraftTxn{Timestamp(t.ReadAt), t.ReadKeys, spansOf(t.ReadSpans), each(t.Writes, write)}) {
+			if !yield(draftTxnOf(t)) {
 				return
 			}
 		}
 	}
 }
 
+func draftTxnOf(t *pb.DraftTxn) DraftTxn {
+	write := func(w *pb.Write) Write { return Write{kind: w.Kind, key: w.Key, value: w.Value, amount: w.Amount} }
+	return DraftTxn{Timestamp(t.ReadAt), t.ReadKeys, spansOf(t.ReadSpans), each(t.Writes, write), string(t.Nonce)}
+}
+
 func (d *Draft) transactions() []*pb.DraftTxn {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return slices.Clip(d.content.Transactions)
-}
-
-// Rest returns a new draft, for which it runs again the functions of the transactions that a fix of this one has left out
-// because their keys were written meanwhile. The fix must have ended. Transactions that were appended have no function.
-func (d *Draft) Rest(ctx context.Context, fix Rewind) (*Draft, error) {
-	if id, _, err := encodeDraft(d.transactions()); err != nil || fix.Fix == nil || fix.Fix.Plan.Stored != id {
-		return nil, cmp.Or[error](err, errorf(ErrInvalid, "fix %d is not of this draft as it is now", fix.ID))
-	}
-	left := map[int]bool{}
-	for change, err := range d.c.Fixes().Changes(ctx, fix.ID, FixChangeOptions{ConflictsOnly: true}).All() {
-		if err != nil {
-			return nil, err
-		}
-		for _, position := range change.Conflict.Drafted {
-			left[position] = true
-		}
-	}
-	unlisted := int(fix.Fix.Account.Kept) - len(left)
-	for _, r := range fix.Fix.Account.Reasons {
-		if r.Reason == EarlierFix {
-			unlisted -= int(r.Count)
-		}
-	}
-	if unlisted > 0 {
-		return nil, errorf(ErrConflict, "fix %d left out %d of the draft's transactions that it cannot list, since their keys have been erased", fix.ID, unlisted)
-	}
-	d.mu.Lock()
-	functions := d.functions
-	d.mu.Unlock()
-	rest := d.c.Fixes().Draft()
-	for _, position := range slices.Sorted(maps.Keys(left)) {
-		if functions[position] == nil {
-			return nil, errorf(ErrConflict, "fix %d left out transaction %d of the draft, which has no function to run again", fix.ID, position+1)
-		} else if err := rest.Transact(ctx, functions[position]); err != nil {
-			return nil, err
-		}
-	}
-	return rest, nil
-}
-
-// Commit runs the draft as a fix, and then its Rest as another, until nothing is left. It returns the records of those fixes,
-// even with an error. That is ErrConflict if several fixes in a row commit nothing.
-//
-// Calling it again, as after an error, goes on from its latest fix and repeats nothing. Put further transactions in a new draft.
-func (d *Draft) Commit(ctx context.Context, reason string) (fixes []Rewind, err error) {
-	const mostIdle = 3
-	d.committing.Lock()
-	defer d.committing.Unlock()
-	if d.rest == nil {
-		if d.replaced != d.Len() { // a draft that has grown is another plan
-			d.token = ""
-		}
-		d.replaced = d.Len()
-	} else if d.replaced != d.Len() {
-		return nil, errorf(ErrInvalid, "the draft has grown since it was committed; put the further transactions in a new one")
-	}
-	for idle, next := 0, cmp.Or(d.rest, d); next.Len() > 0; d.rest = next {
-		if d.token == "" {
-			d.token = NewToken()
-		}
-		fix, err := d.c.Fixes().Run(ctx, FixPlan{Draft: next, Reason: reason, Token: d.token})
-		if fix.Committed() || fix.Ended() {
-			d.token = ""
-		}
-		if fix.ID != 0 {
-			fixes = append(fixes, fix)
-		}
-		if err != nil || fix.Fix.Account.Kept == 0 {
-			return fixes, err
-		}
-		if idle++; fix.Fix.Account.Fixed > 0 {
-			idle = 0
-		} else if idle == mostIdle {
-			return fixes, errorf(ErrConflict, "fix %d left out all %d transactions that remain of the draft; its conflicts say why", fix.ID, next.Len())
-		}
-		if next, err = next.Rest(ctx, fix); err != nil {
-			return fixes, err
-		}
-	}
-	return fixes, nil
 }

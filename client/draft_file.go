@@ -22,6 +22,7 @@ type draftLine struct {
 	Reads     []document.Bytes `json:"reads,omitempty"`
 	ReadSpans []draftSpan      `json:"read_spans,omitempty"`
 	Writes    []draftWrite     `json:"writes"`
+	Nonce     string           `json:"nonce,omitzero"`
 }
 
 type draftSpan struct {
@@ -44,7 +45,7 @@ func (d *Draft) Encode(w io.Writer) error {
 	encoder := jsontext.NewEncoder(out)
 	for t := range d.All() {
 		line := draftLine{
-			ReadAt: t.ReadAt, Reads: each(t.Reads, func(key []byte) document.Bytes { return key }), Writes: each(t.Writes, draftWriteOf),
+			Nonce: t.Nonce, ReadAt: t.ReadAt, Reads: each(t.Reads, func(key []byte) document.Bytes { return key }), Writes: each(t.Writes, draftWriteOf),
 			ReadSpans: each(t.ReadSpans, func(s Span) draftSpan { return draftSpan{Start: s.Start, End: append(document.Bytes(nil), s.End...)} }),
 		}
 		if err := json.MarshalEncode(encoder, line); err != nil {
@@ -104,7 +105,7 @@ func explainDraftError(err error) string {
 }
 
 func (d *Draft) appendLine(line draftLine) error {
-	t := DraftTxn{ReadAt: line.ReadAt, Reads: each(line.Reads, func(key document.Bytes) []byte { return key })}
+	t := DraftTxn{Nonce: line.Nonce, ReadAt: line.ReadAt, Reads: each(line.Reads, func(key document.Bytes) []byte { return key })}
 	for _, s := range line.ReadSpans {
 		if bounded := s.Start != nil || s.End != nil; bounded == (s.Prefix != nil) {
 			return errors.New("a span has either a prefix, or a start and an end")

@@ -109,6 +109,8 @@ func (f Fixes) StorePiece(ctx context.Context, o *DraftOutline, position int, pi
 		return nil, err
 	} else if position < 0 || position >= len(o.wire.Pieces) || o.wire.Pieces[position] != (outlinePiece{id.digest, uint32(id.bytes)}) {
 		return nil, errorf(ErrInvalid, "these transactions are not piece %d of the outline", position)
+	} else if err := f.checkNonces(ctx, piece.transactions()); err != nil {
+		return nil, err
 	}
 	plan, err := f.storePiece(ctx, FixPlan{}, o, o.offsetOf(position), data)
 	if err != nil || position < len(o.wire.Pieces)-1 {

@@ -59,11 +59,23 @@ func encodeDraft(transactions []*pb.DraftTxn) (DraftID, []byte, error) {
 // store uploads a plan's draft, and returns the plan that names it.
 func (f Fixes) store(ctx context.Context, plan FixPlan) (FixPlan, error) {
 	var outline DraftOutline
-	data, err := outline.extend(plan.Draft.transactions())
+	transactions := plan.Draft.transactions()
+	data, err := outline.extend(transactions)
+	if err == nil {
+		err = f.checkNonces(ctx, transactions)
+	}
 	if err != nil {
 		return plan, err
 	}
 	return f.storePiece(ctx, plan, &outline, 0, data)
+}
+
+// checkNonces refuses transactions that some node would know by other ids than the rest do. The nodes store a draft unread.
+func (f Fixes) checkNonces(ctx context.Context, transactions []*pb.DraftTxn) error {
+	if !slices.ContainsFunc(transactions, func(t *pb.DraftTxn) bool { return len(t.Nonce) > 0 }) {
+		return nil
+	}
+	return f.require(ctx, pb.GateDraftNonces, "a draft with a nonce, as the clients of this release make them,")
 }
 
 // storePiece uploads the bytes of a draft that start at an offset. After the last, it returns the plan with the draft's id, spans and times.

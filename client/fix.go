@@ -262,7 +262,15 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold pinner) (p prepar
 
 // checkVersion refuses a fix before an older node can, which would only say that it does not understand.
 func (f Fixes) checkVersion(ctx context.Context, plan FixPlan) error {
-	if open, err := f.c.reached(ctx, pb.GateFix); open || err != nil {
+	feature := "a fix"
+	if plan.Restore != nil {
+		feature = "a restore, unless you use the ebb of release 0.5.0,"
+	}
+	return f.require(ctx, pb.GateFix, feature)
+}
+
+func (f Fixes) require(ctx context.Context, gate pb.Gate, feature string) error {
+	if open, err := f.c.reached(ctx, gate); open || err != nil {
 		return err
 	}
 	// That node may only be late to hear of it.
@@ -270,11 +278,7 @@ func (f Fixes) checkVersion(ctx context.Context, plan FixPlan) error {
 	if err != nil {
 		return err
 	}
-	feature := "a fix"
-	if plan.Restore != nil {
-		feature = "a restore, unless you use the ebb of release 0.5.0,"
-	}
-	return failure(ctx, resp.GetPolicy().Require(pb.GateFix, feature))
+	return failure(ctx, resp.GetPolicy().Require(gate, feature))
 }
 
 // checkReadable refuses a time of old values, or of a draft, as a read would. Before the cluster began, every row would seem absent.

@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 import unittest
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from unittest import mock
@@ -87,6 +88,74 @@ class DraftTest(unittest.TestCase):
         self.db.put("loop/a", "1")
         self.assertRaisesRegex(ValueError, "functools.partial", draft.commit)
         self.assertEqual((self.rows("loop/"), len(draft.fixes)), ({"a": "1", "b": "5", "sum": "5"}, 1))
+
+    def test_twin_drafts_both_commit(self) -> None:
+        drafts = [self.db.draft(), self.db.draft()]
+        with mock.patch.object(self.db, "timestamp", return_value=self.db.timestamp()):
+            for draft in drafts:
+                draft.transact(lambda tx: tx.add("twin/n", 50))
+        for draft in drafts:
+            draft.commit()
+        self.assertEqual(self.rows("twin/"), {"n": "100"})
+
+    def test_a_function_that_wrote_nothing_is_run_again(self) -> None:
+        draft, idle = self.db.draft(), list[bytes | None]()
+        draft.transact(lambda tx: tx.put("silent/moved" if tx.get("silent/flag") else "silent/mark", "first"))
+        draft.transact(lambda tx: None if tx.get("silent/mark") else tx.put("silent/mark", "second"))
+        draft.transact(lambda tx: tx.put("silent/saw", "third") if tx.scan("silent/mov") else None)
+        draft.transact(lambda tx: idle.append(tx.get("silent/other")))
+        self.db.put("silent/flag", "x")
+        draft.commit()
+        self.assertEqual(self.rows("silent/"), {"flag": "x", "moved": "first", "mark": "second", "saw": "third"})
+        self.assertEqual(idle, [None])
+
+    def test_a_function_is_refused_a_key_of_a_later_one(self) -> None:
+        draft = self.db.draft()
+        self.db.put("order/old", "500")
+        draft.transact(lambda tx: tx.put("order/new", str(tx.get("order/flag") and tx.get("order/old"))))
+        draft.transact(lambda tx: tx.put("order/in/1" if tx.get("order/flag") else "order/out", ""))
+        draft.transact(lambda tx: tx.delete("order/old"))
+        draft.transact(lambda tx: tx.put("order/count", str(len(tx.scan("order/in/")))))
+        self.db.put("order/flag", "x")
+        with self.assertRaisesRegex(EbbError, "function 1 .*order/old") as raised:
+            draft.commit()
+        self.assertEqual((raised.exception.code, raised.exception.outcome), ("conflict", "applied"))
+        self.assertEqual(self.rows("order/"), {"flag": "x", "count": "0"})
+
+    def test_a_function_that_fails_holds_up_only_those_that_share_its_keys(self) -> None:
+        def carry_over(tx: Transaction) -> None:
+            if tx.get("fail/flag") == b"locked":
+                raise PermissionError
+            tx.put("fail/new", tx.get("fail/old") or "gone")
+
+        draft = self.db.draft()
+        self.db.put("fail/old", "500")
+        draft.transact(carry_over)
+        draft.transact(lambda tx: tx.delete("fail/old"))
+        draft.transact(lambda tx: tx.put("fail/saw", tx.get("fail/flag") or ""))
+        self.db.put("fail/flag", "locked")
+        self.assertRaises(PermissionError, draft.commit)
+        self.assertEqual(self.rows("fail/"), {"flag": "locked", "old": "500", "saw": "locked"})
+        self.db.put("fail/flag", "open")
+        draft.commit()
+        self.assertEqual(self.rows("fail/"), {"flag": "open", "new": "500", "saw": "locked"})
+
+    def test_an_erased_key_is_reported_and_holds_up_no_other(self) -> None:
+        self.enterContext(warnings.catch_warnings(action="ignore"))
+        listed, unlisted = self.db.draft(), self.db.draft()
+        for name in "abc":
+            listed.transact(partial(raise_by_five, f"forgotten/{name}"))
+        for name in "ad":
+            unlisted.transact(partial(lambda key, tx: tx.put(key, "1"), f"forgotten/{name}"))
+        self.db.erase({"spans": [{"prefix": "forgotten/a"}], "reason": "asked for"})
+        self.db.put("forgotten/c", "7")
+        for draft, code in [(listed, "erased"), (unlisted, "conflict")] * 2:
+            with self.assertRaisesRegex(EbbError, "erased") as raised:
+                draft.commit()
+            self.assertEqual((raised.exception.code, raised.exception.outcome), (code, "applied"))
+        self.assertEqual(
+            (self.rows("forgotten/"), len(listed.fixes)), ({"b": "5", "c": "12", "d": "1", "sum": "10"}, 2)
+        )
 
     def test_a_draft_may_be_larger_than_a_request(self) -> None:
         draft, value = self.db.draft(), bytes(range(256)) * 4096

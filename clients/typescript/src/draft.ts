@@ -1,7 +1,9 @@
 // Drafts: transaction functions are run without committing, and their reads and writes become a fix.
+import { randomBytes } from "node:crypto";
 import { rename, writeFile } from "node:fs/promises";
 import { bytes, keyOf, readable, valueBytes } from "./bytes.js";
 import type { Ebb } from "./client.js";
+import { type Footprint, Footprints, SortedNames, type Step } from "./draft-steps.js";
 import { EbbError } from "./error.js";
 import {
   keyFrom,
@@ -23,6 +25,9 @@ import type { FixPlan, Problem, Rewind, Schemas, Timestamp } from "./types.js";
 const PIECE = 2 << 20;
 /** So many fixes in a row may commit nothing. */
 const MOST_IDLE = 3;
+/** After one of these errors, the other functions would fail too. */
+const PASSING: unknown[] = ["unavailable", "overloaded", "unknown_outcome"];
+const PARTLY = "part of the draft may have been committed, so commit it again instead of drafting all of it anew";
 
 /** What a draft's transactions make of each key that they write. */
 class Overlay {
@@ -30,11 +35,11 @@ class Overlay {
   readonly writes: Writes = new Map();
   /** The position of the last transaction that wrote each key. */
   readonly writer = new Map<Name, number>();
-  readonly #sorted: Name[] = [];
+  readonly #sorted = new SortedNames();
 
   append(writes: Writes): void {
     for (const [name, write] of [...writes].map(([name, later]) => [name, merged(this.writes, name, later)] as const)) {
-      if (!this.writer.has(name)) this.#sorted.splice(this.#seek(name), 0, name);
+      if (!this.writer.has(name)) this.#sorted.add(name);
       this.writes.set(name, write);
       this.writer.set(name, this.count);
     }
@@ -42,24 +47,14 @@ class Overlay {
   }
 
   within(prefix: Name): Name[] {
-    return this.#sorted.slice(this.#seek(prefix), this.#seek(`${prefix}\u0100`)); // which is above every byte
-  }
-
-  /** Returns how many keys sort before a name. */
-  #seek(name: Name): number {
-    let [low, high] = [0, this.#sorted.length];
-    while (low < high) {
-      const middle = (low + high) >> 1;
-      [low, high] = (this.#sorted[middle] as Name) < name ? [middle + 1, high] : [low, middle];
-    }
-    return low;
+    return this.#sorted.within(prefix);
   }
 }
 
 /** Reads as of one time, with the writes of the transactions that had been drafted when it was made. */
 class Snapshot implements Source {
   /** What the first read asked for. */
-  opening?: Name[];
+  #opening?: Name[];
   readonly #position: number;
   #at?: Timestamp;
   readonly #names: Name[] = [];
@@ -76,7 +71,7 @@ class Snapshot implements Source {
     const keys = names.map((name) => bytes(keyFrom(name)));
     const { as_of, versions } = await this.db.getMany(keys, this.#at);
     this.#at = as_of;
-    this.opening ??= names;
+    this.#opening ??= names;
     this.#names.push(...names);
     return this.#overlaid(new Map(versions.map((version) => [nameOf(keyOf(version)), valueBytes(version)])), names);
   }
@@ -86,7 +81,7 @@ class Snapshot implements Source {
     for await (const row of this.db.scan({ prefix: bytes(keyFrom(prefix)), as_of: await this.#time() })) {
       rows.set(nameOf(keyOf(row)), valueBytes(row));
     }
-    this.opening ??= [prefix];
+    this.#opening ??= [prefix];
     this.#prefixes.push(prefix);
     return this.#overlaid(rows, this.overlay.within(prefix));
   }
@@ -98,7 +93,15 @@ class Snapshot implements Source {
     if (names.some((name) => (this.overlay.writer.get(name) ?? -1) >= this.#position)) throw new Outdated();
   }
 
-  async line(writes: Writes): Promise<string> {
+  step(work: TransactionFunction<unknown>, writes: Writes): Step {
+    const written = [...writes.keys()];
+    const put = written.filter((name) => typeof writes.get(name) !== "bigint");
+    const footprint: Footprint = { read: [...this.#names, ...put], scanned: this.#prefixes, written };
+    const opening = JSON.stringify(this.#opening ?? written.slice(0, 1));
+    return { work, opening, footprint, state: writes.size > 0 ? "drafted" : "silent" };
+  }
+
+  async line(writes: Writes, nonce: string): Promise<string> {
     const reads = this.#names.map((name) => readable(keyFrom(name)));
     const spans = this.#prefixes.map((prefix) => ({ prefix: readable(keyFrom(prefix)) }));
     return JSON.stringify({
@@ -106,6 +109,7 @@ class Snapshot implements Source {
       reads: reads.length > 0 ? reads : undefined,
       read_spans: spans.length > 0 ? spans : undefined,
       writes: wireWrites(writes, readable),
+      nonce,
     } satisfies Schemas["DraftTransaction"]);
   }
 
@@ -121,13 +125,6 @@ class Snapshot implements Source {
   }
 }
 
-interface Drafted {
-  work: TransactionFunction<unknown>;
-  /** The keys that the function asked for before it knew anything, so every run must ask for the same. */
-  opening: string;
-  line: string;
-}
-
 /**
  * Collects transactions without committing them, so that they can be previewed, committed and undone as a fix.
  *
@@ -140,11 +137,20 @@ export class Draft {
   readonly #db: Ebb;
   readonly #post: <Answer>(path: string, body: object) => Promise<Answer>;
   readonly #overlay = new Overlay();
-  readonly #drafted: Drafted[] = [];
+  /** Another draft may read the same at the same timestamp. */
+  readonly #nonce = randomBytes(8).toString("hex");
+  readonly #steps: Step[] = [];
+  readonly #lines: string[] = [];
   #sealed = false;
   #id?: string;
   #rest?: Draft;
   #unsettled: { plan: Schemas["FixRequest"]; options: { idempotencyKey: string } } | undefined;
+  /** Whether the fix of this draft, or of an earlier one, has committed something. */
+  #partly = false;
+  /** Why the first of its waiting steps waits. */
+  #stuck?: { error: unknown };
+  /** Tells of transactions that an earlier fix could not list. */
+  #lost: EbbError | undefined;
 
   /** Ebb.draft() makes one. */
   constructor(db: Ebb, post: <Answer>(path: string, body: object) => Promise<Answer>) {
@@ -154,15 +160,24 @@ export class Draft {
 
   /** How many transactions it has. */
   get size(): number {
-    return this.#drafted.length;
+    return this.#lines.length;
   }
 
   /**
    * Drafts what Ebb.transact() would commit. If the function throws or writes nothing, nothing is added.
    * rest() and commit() may run it again much later.
    */
-  transact<Result>(work: TransactionFunction<Result>): Promise<Result> {
-    return this.#transact(work);
+  async transact<Result>(work: TransactionFunction<Result>): Promise<Result> {
+    for (;;) {
+      try {
+        const snapshot = new Snapshot(this.#db, this.#overlay);
+        const [result, writes] = await run(work, snapshot);
+        await this.#append(snapshot.step(work, writes), snapshot, writes);
+        return result;
+      } catch (error) {
+        if (!(error instanceof Outdated)) throw error;
+      }
+    }
   }
 
   /** Writes the file that `ebb fix --apply` reads. */
@@ -193,6 +208,7 @@ export class Draft {
 
   /**
    * Returns a draft for which the functions are run again whose transactions a fix of this one has left out.
+   * So are those that wrote nothing, but read what such a transaction writes. It fails if any cannot be run again.
    * The fix must have ended. A draft has only one rest, so that no function's correction is committed twice.
    */
   async rest(fix: Rewind): Promise<Draft> {
@@ -200,38 +216,57 @@ export class Draft {
       throw refusal("invalid", `${fix.id} is not a fix of this draft`);
     }
     if (this.#rest) return this.#rest;
-    const [left, rest] = [new Set<number>(), this.#db.draft()];
-    for await (const { conflict } of this.#db.fixChanges(fix.id, { conflicts_only: true })) {
-      for (const position of conflict?.drafted ?? []) left.add(position);
-    }
-    for (const { work, opening } of this.#drafted.filter((_, position) => left.has(position))) {
-      await rest.#transact(work, opening);
-    }
+    const rest = await this.#restAfter(fix);
+    rest.#checkWhole();
     this.#rest ??= rest;
     return this.#rest;
   }
 
   /**
    * Runs the draft as a fix, and then its rest as another, until nothing is left. It returns those fixes' records.
-   * The error is "conflict" if several in a row commit nothing. After any error, another call carries on.
+   * The error is "conflict" if several in a row commit nothing. A function that cannot be run again holds up only
+   * the later ones that share its keys, and its error comes once the others have committed.
+   * After any error, another call carries on. The outcome "applied" means that part of the draft has committed.
    */
   async commit(reason?: string): Promise<Rewind[]> {
-    let draft: Draft = this;
-    for (let idle = 0; ;) {
-      while (draft.#rest) draft = draft.#rest;
-      if (draft.size === 0) return [...this.fixes];
-      const fix = await this.#run(draft, reason);
-      idle = fix.fix?.fixed ? 0 : idle + 1;
-      if (fix.fix?.kept === 0) {
-        draft.#rest ??= this.#db.draft();
-      } else if (idle < MOST_IDLE) {
-        await draft.rest(fix);
-      } else {
-        const message = `fix ${fix.id} left out all ${draft.size} transactions that remain; its conflicts say why`;
-        const outcome = this.fixes.some((done) => done.fix?.fixed) ? "applied" : "not_applied";
-        throw new EbbError({ code: "conflict", outcome, message, rewind: fix });
-      }
+    try {
+      await this.#commit(reason);
+    } catch (error) {
+      const latest = this.#latest();
+      if (!(error instanceof EbbError) || !(latest.#partly || latest.#unsettled)) throw error;
+      const outcome = latest.#unsettled ? "unknown" : "applied";
+      const whole = new EbbError({ ...error.problem, outcome, message: `${error.message}; ${PARTLY}` });
+      if (error.idempotencyKey) whole.idempotencyKey = error.idempotencyKey;
+      throw whole;
     }
+    return [...this.fixes];
+  }
+
+  #latest(): Draft {
+    let draft: Draft = this;
+    while (draft.#rest) draft = draft.#rest;
+    return draft;
+  }
+
+  async #commit(reason: string | undefined): Promise<void> {
+    for (let idle = 0, tried = false; ; tried = true) {
+      const draft = this.#latest();
+      if (draft.size === 0 && (tried || !draft.#stuck)) return draft.#checkWhole();
+      const fix = draft.size > 0 ? await this.#run(draft, reason) : undefined;
+      if (fix?.fix?.fixed) {
+        [draft.#partly, idle] = [true, 0];
+      } else if (fix && ++idle === MOST_IDLE) {
+        const message = `fix ${fix.id} left out all ${draft.size} transactions that remain; its conflicts say why`;
+        throw new EbbError({ code: "conflict", outcome: "not_applied", message, rewind: fix });
+      }
+      const rest = draft.#rest ?? (await draft.#restAfter(fix));
+      draft.#rest ??= rest; // another call may have been quicker
+    }
+  }
+
+  #checkWhole(): void {
+    if (this.#stuck) throw this.#stuck.error;
+    if (this.#lost) throw this.#lost;
   }
 
   /** Runs a draft as a fix, or else follows the one whose outcome is unknown, so that `fixes` misses none. */
@@ -256,37 +291,92 @@ export class Draft {
     return fix;
   }
 
-  async #transact<Result>(work: TransactionFunction<Result>, expected?: string): Promise<Result> {
-    for (;;) {
+  /** A draft without transactions needs no fix. */
+  async #restAfter(fix: Rewind | undefined): Promise<Draft> {
+    const [rest, left] = [this.#db.draft(), new Set<number>()];
+    [rest.#partly, rest.#lost] = [this.#partly || Boolean(fix?.fix?.fixed), this.#lost];
+    if (fix?.fix && (fix.fix.kept > 0 || fix.phase !== "done")) {
+      for await (const { conflict } of this.#db.fixChanges(fix.id, { conflicts_only: true })) {
+        for (const position of conflict?.drafted ?? []) left.add(position);
+      }
+      const repeated = fix.fix.reasons.find(({ reason }) => reason === "earlier_fix")?.count ?? 0;
+      const unlisted = fix.fix.kept - repeated - left.size;
+      const message = `fix ${fix.id} left out ${unlisted} of the draft's transactions that it cannot list`;
+      if (unlisted > 0) rest.#lost ??= refusal("conflict", `${message}, since their keys have been erased`);
+    }
+    let position = 0;
+    const judged = (step: Step): Step => ({ ...step, state: left.has(position++) ? "waiting" : "done" });
+    await rest.#redraft(this.#steps.map((step) => (step.state === "drafted" ? judged(step) : step)));
+    return rest;
+  }
+
+  /**
+   * Fills an empty draft. It runs the waiting steps again, and the silent ones that may now read something else.
+   * One that fails goes on waiting. So do the later ones that clash with it, unless its keys have been erased.
+   */
+  async #redraft(steps: Step[]): Promise<void> {
+    const [done, changed, waiting] = [new Footprints(), new Footprints(), new Footprints()];
+    const first = steps.findIndex((step) => step.state === "waiting");
+    for (const [rank, step] of steps.entries()) {
+      if (first >= 0 && rank > first && step.state === "done") done.add(rank, step.footprint);
+    }
+    for (const [rank, step] of steps.entries()) {
+      if (step.state === "done" || (step.state === "silent" && changed.clash(step.footprint) === undefined)) {
+        this.#steps.push(step);
+        continue;
+      }
+      changed.add(rank, step.footprint);
       try {
-        const snapshot = new Snapshot(this.#db, this.#overlay);
-        const [result, writes] = await run(work, snapshot);
-        const opening = JSON.stringify(snapshot.opening ?? [...writes.keys()].slice(0, 1));
-        if (expected !== undefined && opening !== expected) {
-          throw new TypeError(
-            `a function that began with ${expected} now begins with ${opening}; it uses a variable that has changed`,
-          );
-        }
-        if (writes.size > 0) this.#append({ work, opening, line: await snapshot.line(writes) }, snapshot, writes);
-        return result;
+        changed.add(rank, await this.#runInOrder(rank, step, done, waiting));
       } catch (error) {
-        if (!(error instanceof Outdated)) throw error;
+        const code = error instanceof EbbError ? error.code : undefined;
+        if (PASSING.includes(code)) throw error;
+        this.#steps.push({ ...step, state: "waiting" });
+        this.#stuck ??= { error };
+        if (code !== "erased") waiting.add(rank, step.footprint);
       }
     }
   }
 
-  #append(drafted: Drafted, snapshot: Snapshot, writes: Writes): void {
+  /** Refuses a run that clashes with a later step that is done, or with an earlier one that waits. */
+  async #runInOrder(rank: number, step: Step, done: Footprints, waiting: Footprints): Promise<Footprint> {
+    const snapshot = new Snapshot(this.#db, this.#overlay);
+    const [, writes] = await run(step.work, snapshot);
+    const now = snapshot.step(step.work, writes);
+    if (now.opening !== step.opening) {
+      throw new TypeError(
+        `a function that began with ${step.opening} now begins with ${now.opening}; it uses a variable that has changed`,
+      );
+    }
+    const name = done.clash(now.footprint, rank);
+    if (name !== undefined) {
+      throw refusal(
+        "conflict",
+        `function ${rank + 1} of the draft now uses the key ${keyFrom(name)}, as does a later one that has committed, ` +
+          "so it cannot run in its turn: if their order does not matter, put it in a new draft",
+      );
+    }
+    if (waiting.clash(now.footprint) !== undefined) throw this.#stuck?.error;
+    await this.#append(now, snapshot, writes);
+    return now.footprint;
+  }
+
+  async #append(step: Step, snapshot: Snapshot, writes: Writes): Promise<void> {
+    const line = writes.size > 0 ? await snapshot.line(writes, this.#nonce) : undefined;
     // Its id and its rest would no longer be those of all its transactions.
-    if (this.#sealed) throw new TypeError("the draft has been uploaded; begin another");
+    if (this.#sealed && line) throw new TypeError("the draft has been uploaded; begin another");
     snapshot.check();
-    this.#overlay.append(writes);
-    this.#drafted.push(drafted);
+    if (line) {
+      this.#overlay.append(writes);
+      this.#lines.push(line);
+    }
+    this.#steps.push(step);
   }
 
   #pieces(): string[][] {
     const pieces: string[][] = [];
     let size = Number.POSITIVE_INFINITY;
-    for (const { line } of this.#drafted) {
+    for (const line of this.#lines) {
       if (size + line.length > PIECE) {
         pieces.push([]);
         size = 0;

@@ -100,6 +100,71 @@ test("a function whose variable has moved on is not run for another key", async 
   assert.deepEqual([await rows("loop/"), draft.fixes.length], [{ a: "1", b: "5", sum: "5" }, 1]);
 });
 
+test("twin drafts both commit", async (t) => {
+  const [drafts, now] = [[db.draft(), db.draft()], await db.timestamp()];
+  const clock = t.mock.method(db, "timestamp", async () => now);
+  for (const draft of drafts) await draft.transact((tx) => tx.add("twin/n", 50n));
+  clock.mock.restore();
+  for (const draft of drafts) await draft.commit();
+  assert.deepEqual(await rows("twin/"), { n: "100" });
+});
+
+test("a function that wrote nothing is run again", async () => {
+  const [draft, idle] = [db.draft(), [] as unknown[]];
+  await draft.transact(async (tx) => tx.put((await tx.get("silent/flag")) ? "silent/moved" : "silent/mark", "first"));
+  await draft.transact(async (tx) => (await tx.get("silent/mark")) ?? tx.put("silent/mark", "second"));
+  await draft.transact(async (tx) => (await tx.scan("silent/mov")).length && tx.put("silent/saw", "third"));
+  await draft.transact(async (tx) => idle.push(await tx.get("silent/other")));
+  await db.put("silent/flag", "x");
+  await draft.commit();
+  assert.deepEqual(await rows("silent/"), { flag: "x", moved: "first", mark: "second", saw: "third" });
+  assert.equal(idle.length, 1);
+});
+
+test("a function is refused a key of a later one", async () => {
+  const draft = db.draft();
+  await db.put("order/old", "500");
+  await draft.transact(async (tx) =>
+    tx.put("order/new", `${(await tx.get("order/flag")) && (await tx.get("order/old"))}`),
+  );
+  await draft.transact(async (tx) => tx.put((await tx.get("order/flag")) ? "order/in/1" : "order/out", ""));
+  await draft.transact((tx) => tx.delete("order/old"));
+  await draft.transact(async (tx) => tx.put("order/count", `${(await tx.scan("order/in/")).length}`));
+  await db.put("order/flag", "x");
+  await assert.rejects(draft.commit(), { code: "conflict", outcome: "applied", message: /function 1 .*order.old/ });
+  assert.deepEqual(await rows("order/"), { flag: "x", count: "0" });
+});
+
+test("a function that fails holds up only those that share its keys", async () => {
+  const draft = db.draft();
+  await db.put("fail/old", "500");
+  await draft.transact(async (tx) => {
+    if (`${await tx.get("fail/flag")}` === "locked") throw new RangeError("declined");
+    tx.put("fail/new", (await tx.get("fail/old")) ?? "gone");
+  });
+  await draft.transact((tx) => tx.delete("fail/old"));
+  await draft.transact(async (tx) => tx.put("fail/saw", (await tx.get("fail/flag")) ?? ""));
+  await db.put("fail/flag", "locked");
+  await assert.rejects(draft.commit(), RangeError);
+  assert.deepEqual(await rows("fail/"), { flag: "locked", old: "500", saw: "locked" });
+  await db.put("fail/flag", "open");
+  await draft.commit();
+  assert.deepEqual(await rows("fail/"), { flag: "open", new: "500", saw: "locked" });
+});
+
+test("an erased key is reported, and holds up no other", async () => {
+  const [listed, unlisted] = [db.draft(), db.draft()];
+  for (const name of "abc") await listed.transact(raiseByFive(`forgotten/${name}`));
+  for (const name of "ad") await unlisted.transact((tx) => tx.put(`forgotten/${name}`, "1"));
+  await db.erase({ spans: [{ prefix: "forgotten/a" }], reason: "asked for" });
+  await db.put("forgotten/c", "7");
+  for (const _ of [1, 2]) {
+    await assert.rejects(listed.commit(), { code: "erased", outcome: "applied" });
+    await assert.rejects(unlisted.commit(), { code: "conflict", outcome: "applied", message: /erased/ });
+  }
+  assert.deepEqual([await rows("forgotten/"), listed.fixes.length], [{ b: "5", c: "12", d: "1", sum: "10" }, 2]);
+});
+
 test("a draft may be larger than a request", async () => {
   const [draft, value] = [db.draft(), Buffer.alloc(1 << 20, 0xff)];
   for (let n = 0; n < 19; n++) await draft.transact((tx) => tx.put(`large/${n}`, value)); // 25 MiB in base64

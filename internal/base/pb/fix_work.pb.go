@@ -76,7 +76,9 @@ type DraftTxn struct {
 	ReadKeys  [][]byte `protobuf:"bytes,2,rep,name=read_keys,json=readKeys,proto3" json:"read_keys,omitempty"`
 	ReadSpans []*Span  `protobuf:"bytes,3,rep,name=read_spans,json=readSpans,proto3" json:"read_spans,omitempty"`
 	// Puts, deletes and adds, with each key at most once.
-	Writes        []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	Writes []*Write `protobuf:"bytes,4,rep,name=writes,proto3" json:"writes,omitempty"`
+	// Transactions that agree in every field count as one, which commits once. This tells apart those that agree by chance.
+	Nonce         []byte `protobuf:"bytes,3600,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +137,13 @@ func (x *DraftTxn) GetReadSpans() []*Span {
 func (x *DraftTxn) GetWrites() []*Write {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *DraftTxn) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
 	}
 	return nil
 }
@@ -695,13 +704,14 @@ const file_fix_work_proto_rawDesc = "" +
 	"\x0efix_work.proto\x12\x06ebb.v1\x1a\n" +
 	"data.proto\x1a\tfix.proto\x1a\x12live_restore.proto\x1a\frepair.proto\"D\n" +
 	"\fDraftContent\x124\n" +
-	"\ftransactions\x18\x01 \x03(\v2\x10.ebb.v1.DraftTxnR\ftransactions\"\x94\x01\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x10.ebb.v1.DraftTxnR\ftransactions\"\xab\x01\n" +
 	"\bDraftTxn\x12\x17\n" +
 	"\aread_at\x18\x01 \x01(\x03R\x06readAt\x12\x1b\n" +
 	"\tread_keys\x18\x02 \x03(\fR\breadKeys\x12+\n" +
 	"\n" +
 	"read_spans\x18\x03 \x03(\v2\f.ebb.v1.SpanR\treadSpans\x12%\n" +
-	"\x06writes\x18\x04 \x03(\v2\r.ebb.v1.WriteR\x06writes\"\x7f\n" +
+	"\x06writes\x18\x04 \x03(\v2\r.ebb.v1.WriteR\x06writes\x12\x15\n" +
+	"\x05nonce\x18\x90\x1c \x01(\fR\x05nonce\"\x7f\n" +
 	"\bPutDraft\x12#\n" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +

@@ -32,6 +32,8 @@ func (m *DraftTxn) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.ReadSpans).decode(d.delimited(), borrow))
 		case 4:
 			d.check(appendNew(&m.Writes).decode(d.delimited(), borrow))
+		case 3600:
+			m.Nonce = d.bytes()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -61,6 +61,8 @@ const (
 	GateReversals Gate = Version7
 	// GateTurns is for a transaction that has a claim and does not yield. It would have it wait for its own turn to run out.
 	GateTurns Gate = Version7
+	// GateDraftNonces is for DraftTxn.nonce. It would leave that out of the transaction's id, and so commit the transaction again.
+	GateDraftNonces Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

@@ -12,6 +12,7 @@ import (
 
 // A draft's transactions were computed in order, each seeing the writes of those before. One commits only if the keys that it
 // read are unchanged since its snapshot, and if the earlier ones whose writes it read commit too.
+// So must the earlier ones that read a key which it writes, or they would see that write when they are drafted again.
 //
 //	                 key a              key b
 //	transaction 0    reads, puts                        a is unchanged since its snapshot
@@ -33,8 +34,9 @@ type draft struct {
 	// runs divide the transactions into those that depend on each other. Each is in order.
 	runs [][]int
 	// points, in order, and scans are the spans of the transactions' snapshots.
-	points, scans []draftRead
-	byID          map[uint64]int
+	points []draftRead
+	scans  scanTree
+	byID   map[uint64]int
 }
 
 type draftRead struct {
@@ -54,9 +56,11 @@ type draftTxn struct {
 	since    int64
 	snapshot []*pb.Span
 	follows  []dependency
+	// awaits has the keys that it is the next to write after an earlier transaction has read them.
+	awaits []dependency
 }
 
-// dependency is a key that an earlier transaction has written.
+// dependency is a key that an earlier transaction has written or read.
 type dependency struct {
 	key []byte
 	txn int
@@ -112,7 +116,7 @@ func newDraft(content *pb.DraftContent) (*draft, error) {
 			}
 		}
 		d.txns[i] = draftTxn{DraftTxn: t, keys: written, since: t.ReadAt, snapshot: keys.Normalize(slices.Concat(keys.Points(append(named, t.ReadKeys...)), t.ReadSpans))}
-		digest := binary.BigEndian.Uint64(keys.Digest(&pb.Txn{Conditions: []*pb.Condition{{At: t.ReadAt}}, Then: t.Writes, Reads: d.txns[i].snapshot}))
+		digest := binary.BigEndian.Uint64(keys.Digest(&pb.Txn{Conditions: []*pb.Condition{{At: t.ReadAt, Value: t.Nonce}}, Then: t.Writes, Reads: d.txns[i].snapshot}))
 		d.txns[i].id, d.byID[digest+repeats[digest]] = digest+repeats[digest], i
 		repeats[digest]++
 	}
@@ -174,6 +178,7 @@ func (d *draft) order() {
 		}
 		return i
 	}
+	var scans []draftRead
 	for i := range d.txns {
 		t := &d.txns[i]
 		var added, followed [][]byte
@@ -186,7 +191,12 @@ func (d *draft) order() {
 		for _, span := range t.snapshot {
 			for _, k := range d.within(span) {
 				parents[root(i)] = root(k.writers[0].txn)
-				if n, _ := slices.BinarySearchFunc(k.writers, i, func(w draftWrite, i int) int { return w.txn - i }); n > 0 {
+				n, writes := slices.BinarySearchFunc(k.writers, i, func(w draftWrite, i int) int { return w.txn - i })
+				if !writes && n < len(k.writers) {
+					next := &d.txns[k.writers[n].txn]
+					next.awaits = append(next.awaits, dependency{k.key, i})
+				}
+				if n > 0 {
 					t.follows, followed = append(t.follows, dependency{k.key, k.writers[n-1].txn}), append(followed, k.key)
 					first := &d.txns[k.writers[0].txn]
 					first.since = min(first.since, t.ReadAt)
@@ -198,11 +208,12 @@ func (d *draft) order() {
 			if keys.IsPoint(span) {
 				d.points = append(d.points, draftRead{span, i})
 			} else {
-				d.scans = append(d.scans, draftRead{span, i})
+				scans = append(scans, draftRead{span, i})
 			}
 		}
 	}
 	slices.SortStableFunc(d.points, func(a, b draftRead) int { return bytes.Compare(a.Start, b.Start) })
+	d.scans = newScanTree(scans)
 	index := map[int]int{}
 	for i := range d.txns {
 		if _, known := index[root(i)]; !known {
@@ -226,7 +237,7 @@ func (d *draft) checkWithin(s Spec) error {
 // liesIn reports whether a set has every key that the draft reads or writes.
 func (d *draft) liesIn(set []*pb.Span) bool {
 	outside := keys.Subtract([]*pb.Span{keys.All()}, set)
-	return !slices.ContainsFunc(d.scans, func(scan draftRead) bool { return len(keys.Overlapping(outside, scan.Span)) > 0 }) &&
+	return !slices.ContainsFunc(d.scans.scans, func(scan draftRead) bool { return len(keys.Overlapping(outside, scan.Span)) > 0 }) &&
 		!slices.ContainsFunc(outside, func(gap *pb.Span) bool {
 			points := d.pointsFrom(gap.Start)
 			return len(d.within(gap)) > 0 || len(points) > 0 && keys.Below(points[0].Start, gap.End)
@@ -261,10 +272,15 @@ func (t *draftTxn) obstacle(leave, erased []*pb.Span, dated keys.Erasures) *pb.F
 }
 
 // heldBy returns why a transaction stays for an earlier one's sake, if it does.
-func (t *draftTxn) heldBy(stays func(txn int) bool) *pb.FixConflict {
+func (t *draftTxn) heldBy(whys []*pb.FixConflict) *pb.FixConflict {
 	for _, earlier := range t.follows {
-		if stays(earlier.txn) {
+		if whys[earlier.txn] != nil {
 			return &pb.FixConflict{Reason: pb.FixReason_WITH_TRANSACTION, Key: earlier.key, Detail: fmt.Sprintf("it builds on transaction %d of the draft", earlier.txn+1)}
+		}
+	}
+	for _, earlier := range t.awaits {
+		if why := whys[earlier.txn]; why != nil && why.Reason != pb.FixReason_EARLIER_FIX {
+			return &pb.FixConflict{Reason: pb.FixReason_WITH_TRANSACTION, Key: earlier.key, Detail: fmt.Sprintf("it would change what transaction %d of the draft has to read", earlier.txn+1)}
 		}
 	}
 	return nil

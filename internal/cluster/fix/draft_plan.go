@@ -126,11 +126,9 @@ func (d *draftPlan) note(c *pb.KeyChange) {
 	for i := 0; i < len(points) && keys.Below(points[i].Start, span.End); i++ {
 		overwritten(points[i].txn, points[i].Start, c.Last, d.txns[points[i].txn].since)
 	}
-	for _, scan := range d.scans {
-		if keys.Overlap(scan.Span, span) {
-			overwritten(scan.txn, keys.Intersect(scan.Span, span).Start, c.Last, d.txns[scan.txn].since)
-		}
-	}
+	d.scans.meeting(span, func(scan draftRead) {
+		overwritten(scan.txn, keys.Intersect(scan.Span, span).Start, c.Last, d.txns[scan.txn].since)
+	})
 	for _, k := range d.within(span) {
 		for i := 0; i < len(k.writers) && !k.guarded && c.Replaced != nil; i++ {
 			overwritten(k.writers[i].txn, k.key, c.Replaced, d.txns[k.writers[i].txn].ReadAt)
@@ -157,7 +155,7 @@ func (d *draftPlan) solve() {
 		for _, run := range d.unsolved.take() {
 			for _, i := range d.runs[run] {
 				if !d.stays(i) {
-					d.whys[i] = d.txns[i].heldBy(d.stays)
+					d.whys[i] = d.txns[i].heldBy(d.whys)
 				}
 			}
 			d.merge(run)

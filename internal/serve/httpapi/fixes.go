@@ -60,6 +60,7 @@ type DraftTransaction struct {
 	Reads     []Bytes          `json:"reads,omitzero" doc:"The keys that it read, absent ones too."`
 	ReadSpans []SpanChoice     `json:"read_spans,omitzero" doc:"The spans that it scanned."`
 	Writes    []Write          `json:"writes" doc:"Puts, deletes and adds."`
+	Nonce     string           `json:"nonce,omitzero" doc:"Any text. Transactions that agree in every member count as one, which commits once, so give each draft a random nonce."`
 }
 
 func (t *DraftTransaction) appendTo(draft *client.Draft) error {
@@ -68,7 +69,7 @@ func (t *DraftTransaction) appendTo(draft *client.Draft) error {
 	if err := cmp.Or(badSpan, badWrite); err != nil {
 		return err
 	}
-	return draft.Append(client.DraftTxn{ReadAt: t.ReadAt, Reads: result.Each(t.Reads, func(key Bytes) []byte { return key }), ReadSpans: spans, Writes: writes})
+	return draft.Append(client.DraftTxn{ReadAt: t.ReadAt, Reads: result.Each(t.Reads, func(key Bytes) []byte { return key }), ReadSpans: spans, Writes: writes, Nonce: t.Nonce})
 }
 
 func (in *FixPlan) check() error {
