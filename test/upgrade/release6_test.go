@@ -5,7 +5,9 @@ package upgrade
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
@@ -27,6 +29,34 @@ func (p program) wantBooks(tenant string, total int) {
 	p.want(fmt.Sprint(total), "get", "account/"+tenant)
 	p.want(fmt.Sprintf(`{"total":%d,"paid":true}`, total), "get", "invoice/"+tenant)
 	p.want("1", "get", "next/"+tenant)
+}
+
+// An older node refuses a record with a field that it does not know.
+func TestRelease6ReadsTheRecordOfAFixThatNamesALateWriter(t *testing.T) {
+	s := startRelease(t, release6, nodes)
+	s.old.declareCounters()
+	for node := range nodes - 1 {
+		s.restartWith(s.next, node)
+		s.next.awaitHealth(pb.Version6)
+	}
+	s.next.run("put", "account", "100")
+	s.next.run("put", "account", "150", "--tag", "bad")
+	plan := client.FixPlan{Spans: []client.Span{client.Key([]byte("account"))}, Filter: client.Filter{Tags: []string{"bad"}}, Revert: &client.Revert{Additive: []string{"value"}}}
+	c, err := client.Open(client.Options{Endpoints: s.Endpoints()[:1], Timeout: time.Minute})
+	check(t, err)
+	defer c.Close()
+	preview, err := c.Fixes().Preview(t.Context(), plan)
+	check(t, err)
+	defer preview.Close()
+	s.next.run("put", "account", "160", "--tag", "late")
+	fix, err := c.Fixes().Run(t.Context(), preview.Plan)
+	check(t, err)
+	for node := range nodes - 1 {
+		s.restartWith(s.old, node)
+		s.old.awaitHealth(pb.Version6)
+	}
+	s.old.run("rewinds", fmt.Sprint(fix.ID))
+	s.old.want("110", "get", "account")
 }
 
 // Both builds' commands make a fix and a backup at each step. Each fix is then undone, here and in a cluster restored from that chain.

@@ -1,8 +1,5 @@
 package pb
 
-// GateCounterRules is for CounterRules, which a node of release 0.6.0 could neither log nor apply, and for the settings that go with them.
-const GateCounterRules Gate = Version7
-
 // LogsCounters reports whether ranges log the rules of counters. A recovery may begin that before the gate opens, since the lost
 // nodes hold the cluster version back. It first makes sure of the builds of those that remain.
 func (s *Settings) LogsCounters() bool {

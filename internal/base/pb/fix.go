@@ -64,6 +64,3 @@ func FormatLaterWriters(writers []*LaterWriter) string {
 
 // MostEarlier bounds KeyChange.earlier.
 const MostEarlier = 15
-
-// GateFixWrites is for ChangesQuery.written, which a node of release 0.6.0 would refuse.
-const GateFixWrites Gate = Version7

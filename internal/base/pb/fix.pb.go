@@ -827,7 +827,7 @@ type LaterWriter struct {
 	Tag    string                 `protobuf:"bytes,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	User   string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Writes uint64                 `protobuf:"varint,3,opt,name=writes,proto3" json:"writes,omitempty"`
-	// The timestamp of the earliest. A node of release 0.6.0 leaves it out.
+	// The timestamp of the earliest. It is never stored, and a node of release 0.6.0 leaves it out.
 	First         int64 `protobuf:"varint,3000,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

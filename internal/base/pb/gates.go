@@ -45,6 +45,12 @@ const (
 	GateOtherRanges Gate = Version7
 	// GateCensusCaches is for UseCache, which it would refuse, and for the fields of CountSlice that fill and name the caches.
 	GateCensusCaches Gate = Version7
+	// GateFixBounds is for FixPiece.bounds. As a leader it would log them, and then stop, as would its followers.
+	GateFixBounds Gate = Version7
+	// GateFixWrites is for ChangesQuery.written, which it would refuse.
+	GateFixWrites Gate = Version7
+	// GateCounterRules is for CounterRules, which it could neither log nor apply, and for the settings that go with them.
+	GateCounterRules Gate = Version7
 	// GateIfNewest is for StartRewind.if_newest. An older node would refuse it, or start the job regardless.
 	GateIfNewest Gate = Version7
 	// GatePinGrants is for PinRecord.granted. An older node could not read such a record.

@@ -1145,7 +1145,7 @@ type FixPiece struct {
 	// Drops all that the job has staged for this plan and earlier ones, unless that is fenced or committed.
 	Drop bool `protobuf:"varint,6,opt,name=drop,proto3" json:"drop,omitempty"`
 	// The fix's spans, without the keys that it leaves, as far as they concern the piece. A range refuses a version outside them.
-	// They are not logged. A node of release 0.6.0 neither sends nor checks them.
+	// They are not logged. They need cluster version 7.
 	Bounds        *FixBounds `protobuf:"bytes,3000,opt,name=bounds,proto3" json:"bounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -8,10 +8,12 @@ import (
 // The plan reads only the fix's own keys, so it should stage no others. The ranges do not rely on that. Each piece brings the
 // spans of the job's record, and its range refuses a version outside them. A fix may have 100,000 spans, so a request has only its own part.
 
-// within returns what a round's pieces have in common, with the spans that they may write.
-func within(round *pb.Stage, spans []*pb.Span) *pb.Stage {
-	stage := bare(round)
-	stage.Fix.Bounds = &pb.FixBounds{Spans: spans}
+// stageWithin returns what the round's pieces have in common, with the spans that they may write.
+func (p *pass) stageWithin(spans []*pb.Span) *pb.Stage {
+	stage := bare(p.stage)
+	if p.Policy().Allows(pb.GateFixBounds) {
+		stage.Fix.Bounds = &pb.FixBounds{Spans: spans}
+	}
 	return stage
 }
 

@@ -58,7 +58,7 @@ func (p *pass) query() *pb.FixQuery {
 	return q
 }
 
-func (p *pass) newStager() *stager { return p.Env.newStager(within(p.stage, p.Spans), p.staging.user) }
+func (p *pass) newStager() *stager { return p.Env.newStager(p.stageWithin(p.Spans), p.staging.user) }
 
 // eachRange calls f with each range's part of some spans, one at a time.
 func (p *pass) eachRange(ctx context.Context, spans []*pb.Span, f func(part []*pb.Span)) error {
@@ -208,7 +208,7 @@ func (p *pass) finish(ctx context.Context, t *task, take func(*pb.FixWork, *pb.F
 			return p.source.read(ctx, spans, func(files *pb.FoundBackup) (err error) {
 				work := &pb.FixWork{Query: t.work.Query, Spans: spans, Components: t.work.Components, Changed: t.work.Changed, Refresh: t.work.Refresh, At: p.at, Since: p.since, Backup: files}
 				if p.staging != nil && !work.Query.Tally {
-					work.Stage, work.User = within(p.stage, p.boundsOf(work)), p.staging.user
+					work.Stage, work.User = p.stageWithin(p.boundsOf(work)), p.staging.user
 				}
 				result, err = p.ask(ctx, p.nodeFor(t.key, failures), work)
 				return err

@@ -72,9 +72,12 @@ func (s *Staging) Close() { s.follower.close() }
 func (s *Staging) Account() *pb.FixAccount {
 	a := s.follower.account()
 	a.Conflicts = nil // so it names no key, and no erasure concerns it
-	a.LaterWriters = slices.DeleteFunc(a.LaterWriters, func(w *pb.LaterWriter) bool { return w.First <= s.spec.Fix.At })
-	for _, w := range a.LaterWriters {
-		w.Writes = 0 // each round has counted them again
+	all := a.LaterWriters
+	a.LaterWriters = nil
+	for _, w := range all {
+		if w.First > s.spec.Fix.At { // Each round has counted its writes again, and release 0.6.0 could not read a record with First.
+			a.LaterWriters = append(a.LaterWriters, &pb.LaterWriter{Tag: w.Tag, User: w.User})
+		}
 	}
 	return a
 }
