@@ -41,6 +41,8 @@ const (
 
 // The gates of cluster version 7. Each says what a node of release 0.6.0 would get wrong.
 const (
+	// GateExpressions is for new checks and fixes. It would read no date, write an amount as a string without its places, and nest a whole value.
+	GateExpressions Gate = Version7
 	// GateOtherRanges is for FindLeader.others, which it would refuse.
 	GateOtherRanges Gate = Version7
 	// GateCensusCaches is for UseCache, which it would refuse, and for the fields of CountSlice that fill and name the caches.

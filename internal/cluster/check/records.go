@@ -99,6 +99,9 @@ func (s *Service) add(ctx context.Context, call *pb.Call, owner string, add *pb.
 	wanted := add.Check.CloneVT()
 	// An earlier release may have accepted a rule that this one would not, and a service may declare that each time it starts.
 	ifNew := query.CompileCheck(wanted.Rule)
+	if ifNew == nil && query.CheckNeedsGate(wanted.Rule) {
+		ifNew = s.Meta.Require(ctx, pb.GateExpressions, "a new check that reads times")
+	}
 	var err error
 	if wanted.FreezeAfter > 0 {
 		err = freeze.CheckTTL(wanted.FreezeFor)

@@ -14,6 +14,7 @@ import (
 	"github.com/ebbkv/ebb/internal/cluster/fix"
 	"github.com/ebbkv/ebb/internal/cluster/repair"
 	"github.com/ebbkv/ebb/internal/cluster/runner"
+	"github.com/ebbkv/ebb/internal/storage/query"
 )
 
 // A fix takes a selective rewind's steps, and package fix makes its plan. That is staged in the ranges while the job arms, and follows
@@ -192,6 +193,11 @@ func (j *Jobs) checkFix(ctx context.Context, f *pb.Fix) error {
 		return pb.Errorf(pb.Code_FUTURE, "the time of the fix's snapshot has yet to come")
 	case !j.cfg.Policy().Allows(pb.GateFix):
 		if err := j.cfg.Meta.Require(ctx, pb.GateFix, "a fix"); err != nil {
+			return err
+		}
+	}
+	if !j.cfg.Policy().Allows(pb.GateExpressions) && f.Job == 0 && query.SetNeedsGate(f.GetSet()) {
+		if err := j.cfg.Meta.Require(ctx, pb.GateExpressions, "a fix that reads times, writes numbers as strings or puts back a whole value"); err != nil {
 			return err
 		}
 	}

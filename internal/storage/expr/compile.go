@@ -56,8 +56,8 @@ type Expr struct {
 	path    []string
 	scope   Scope
 	usesOld bool
-	// computes says that it does more than select fields.
-	computes bool
+	// computes says that it does more than select fields, and readsTimes that it calls timestamp.
+	computes, readsTimes bool
 	// doubt is why it is refused unless it has been accepted before.
 	doubt error
 	// places says how an assignment writes the result, and amounts how it writes each number that becomes a string.
@@ -170,6 +170,7 @@ func compile(source string, scope Scope, result Result) (*Expr, error) {
 	e := &Expr{source: source, path: pathOf(tree.Expr()), scope: scope, places: placesOf(tree.Expr())}
 	e.usesOld = slices.ContainsFunc(nodesOf(tree.Expr()), func(node ast.Expr) bool { return node.AsIdent() == "old" })
 	e.computes, e.doubt = slices.ContainsFunc(nodesOf(tree.Expr()), computes), doubtOf(tree, source)
+	e.readsTimes = slices.ContainsFunc(nodesOf(tree.Expr()), func(node ast.Expr) bool { return node.AsCall().FunctionName() == "timestamp" })
 	literals, err := exactLiterals(tree, source)
 	if result == assigned {
 		e.amounts = addAmounts(tree)

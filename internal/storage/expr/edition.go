@@ -48,3 +48,11 @@ func computes(node ast.Expr) bool {
 	name := node.AsCall().FunctionName()
 	return node.Kind() == ast.ComprehensionKind || node.Kind() == ast.CallKind && name != celoperators.OptSelect && name != "orValue"
 }
+
+// NeedsGate reports whether a node from before pb.GateExpressions may give other results.
+func (e *Expr) NeedsGate() bool { return e != nil && (e.readsTimes || len(e.amounts) > 0) }
+
+// NeedsGate reports whether a node from before pb.GateExpressions may write something else.
+func (a *Assignments) NeedsGate() bool {
+	return slices.ContainsFunc(a.list, func(one assignment) bool { return one.expr.NeedsGate() || one.target == WholeValue && one.expr.usesOld })
+}

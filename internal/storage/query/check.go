@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/apd/v3"
@@ -56,6 +57,12 @@ type entry struct {
 func CompileCheck(rule *pb.CheckRule) error {
 	_, err := compileRule(rule, expr.Compile)
 	return err
+}
+
+// CheckNeedsGate reports whether a valid rule must wait for pb.GateExpressions.
+func CheckNeedsGate(rule *pb.CheckRule) bool {
+	r, _ := compileRule(rule, expr.Compile) // what is not valid is nil
+	return r.require.NeedsGate() || slices.ContainsFunc(r.terms, func(t compiledTerm) bool { return t.amount.NeedsGate() || t.group.NeedsGate() })
 }
 
 func compileRule(rule *pb.CheckRule, compiler func(string, expr.Scope, expr.Result) (*expr.Expr, error)) (r compiledRule, err error) {

@@ -35,6 +35,15 @@ func CheckSet(set *pb.FixSet) error {
 	return cmp.Or(err, s.assignments.Doubt())
 }
 
+// SetNeedsGate reports whether a valid fix, which may be nil, must wait for pb.GateExpressions.
+func SetNeedsGate(set *pb.FixSet) bool {
+	if set == nil {
+		return false
+	}
+	s, err := compileSet(set)
+	return err == nil && (s.where.NeedsGate() || s.assignments.NeedsGate())
+}
+
 func compileSet(set *pb.FixSet) (s *setter, err error) {
 	s = new(setter)
 	if s.where, err = expr.CompileAccepted(set.Where, expr.Fixes, expr.Condition); err != nil {
