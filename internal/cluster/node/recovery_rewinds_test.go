@@ -89,6 +89,7 @@ func reverseAnAddAcrossALoss(t *testing.T, losesRecord bool) {
 			lost = l.starveMeta()
 		}
 		balance := l.soundRanges(c, lost)[0] + "/balance"
+		l.put(c, balance, "100") // or the revert would delete it, and add nothing
 		if losesRecord {
 			key = balance + "/invoice"
 			l.put(c, key, "good")
@@ -112,12 +113,12 @@ func reverseAnAddAcrossALoss(t *testing.T, losesRecord bool) {
 			l.check(len(cuts) == 1 && cuts[0].Tag == fix.Tag() && cuts[0].Kept == 1 && cuts[0].Total == 2 && string(cuts[0].Keys[0]) == balance, "the cuts are %+v", cuts)
 			_, err = c.Fixes().Run(ctx, plan)
 		}
-		l.expect(c, balance, "0")
-		l.refused(err, client.ErrRefused)
+		l.must(err)
+		l.expect(c, balance, "100")
 		l.rewind(c, client.RewindPlan{Spans: []client.Span{client.Key([]byte(key)), client.Key([]byte(balance))}, To: plan.To,
 			Filter: client.Filter{Tags: []string{"bad", fix.Tag()}}, Dependents: client.CutTransactions, NotCounters: everything})
-		_, err = c.Get(ctx, []byte(balance))
-		l.refused(err, client.ErrNotFound)
+		l.expect(c, balance, "100")
+		l.expect(c, key, map[bool]string{true: "good", false: key}[losesRecord])
 	})
 }
 
