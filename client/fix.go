@@ -249,6 +249,9 @@ func (f Fixes) prepare(ctx context.Context, plan FixPlan, hold pinner) (p prepar
 	p = preparedFix{plan: plan, start: start, leave: start.Leave, backup: p.backup}
 	start.Leave, _ = wireSpans(plan.Leave) // complete has checked them, and the node adds what is always left
 	start.Fix, start.Reason, start.Token = plan.message(), plan.Reason, []byte(plan.Token)
+	if err := f.noteUnrelated(ctx, start); err != nil {
+		return preparedFix{}, err
+	}
 	if plan.Preview != "" {
 		start.Audit = &pb.Audit{Preview: plan.Preview, At: int64(plan.At)}
 	}

@@ -88,7 +88,7 @@ No add is taken back twice. So once a repair has cut a transaction whose adds a 
 | `overwritten` | A later write changed the same field, or the whole value. For a draft, a key was written after it was read. | To overrule that write, use `--set`. |
 | `with_transaction`, `too_large` | Its transaction stays because of another key, or does not fit with those that share its keys. | If the keys are unrelated, add `--dependents cut`. |
 | `outside` | Its transaction also wrote outside the spans, or to an erased key. | Use `--all`, or `--dependents cut`. |
-| `earlier_fix` | A fix has written the key since, and may have made this change already. | Undo that fix, and name all the fields and tags in one. |
+| `earlier_fix` | A fix has written the key since, and may have made this change already. | Undo that fix, and name all the fields and tags in one. [That was harmful.](bugs/remedy-for-an-earlier-fix-damaged-again.md) |
 | `only_adds` | Nothing would show that the add had been reverted. | Rewind it after the fix, without cutting, or use a draft. |
 | `no_fields`, `not_json` | The write created or deleted the document, or it is no JSON object. | Use `--set`, a rewind or a draft. |
 | `not_number`, `unjudged` | An amount would overflow, or an expression has no result. | The listing has the error. |

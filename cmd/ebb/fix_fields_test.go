@@ -22,3 +22,21 @@ func TestRevertStopsAtAFieldThatMatchesNothing(t *testing.T) {
 	s.run(revert + "--field total")
 	s.run("ebb scan --all --json").has("value", `{"tax":1} other {"total":1}`)
 }
+
+func TestSecondRevertOfOtherDamageIsNotHeldByTheFirst(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run(`ebb put k '{"a":1,"b":1,"c":1,"owed":10}'; ebb put k '{"a":0,"b":1,"c":1,"owed":15}' --tag first; ebb put k '{"a":0,"b":0,"c":0,"owed":18}' --tag second`)
+	const revert = "ebb fix --all --revert --only-tag "
+	s.run(revert + `first --additive owed --yes; ebb put k '{"a":1,"b":0,"c":0,"owed":13,"paid":true}'`)
+	s.run(revert + "second --field b --yes")
+	id := s.run(revert + "second --field c --additive owed --dry-run --json").field("preview")
+	const right = `{"a":1,"b":1,"c":1,"owed":10,"paid":true}` + "\n"
+	s.run("ebb get k --after-rewind %s", id).prints(right)
+	s.run("ebb fix --apply %s --yes", id)
+	s.run("ebb rewinds 3 --conflicts").prints("")
+	for _, tag := range []string{"first", "second"} {
+		s.run(revert+"%s --additive owed --yes", tag).says("may have made this change already")
+	}
+	s.run("ebb get k").prints(right)
+}

@@ -46,7 +46,7 @@ func init() {
 			{"storage/query.readChange", "} else if q.Changes.Units {", "} else if false {"},
 		}},
 		{name: "fix: an earlier fix holds nothing", scenario: "TestFixesInStorms", edits: []edit{
-			{"storage/query.gather", "Fix: pb.FixOfTag(w.By.Tag) != 0", "Fix: false"},
+			{"storage/query.gather", "Fix: r.mayHaveReverted(&w)", "Fix: false"},
 		}},
 		{name: "fix: a value stands that was worked out for a transaction that stays", scenario: "TestFixesInStorms", edits: []edit{
 			{"cluster/fix.load", "k.put && t.staleKeys[k.record]", "false"},

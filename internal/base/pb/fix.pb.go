@@ -193,7 +193,9 @@ type Fix struct {
 	//	*Fix_Restore
 	Source isFix_Source `protobuf_oneof:"source"`
 	// Set once it has started. Its writes have the tag "fix:JOB".
-	Job           uint64 `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
+	Job uint64 `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
+	// Earlier reverts that have taken out nothing that this one would, and so count as ordinary writes. It needs cluster version 7.
+	Unrelated     []uint64 `protobuf:"varint,3300,rep,packed,name=unrelated,proto3" json:"unrelated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Fix) GetJob() uint64 {
 		return x.Job
 	}
 	return 0
+}
+
+func (x *Fix) GetUnrelated() []uint64 {
+	if x != nil {
+		return x.Unrelated
+	}
+	return nil
 }
 
 type isFix_Source interface {
@@ -1564,14 +1573,15 @@ var File_fix_proto protoreflect.FileDescriptor
 const file_fix_proto_rawDesc = "" +
 	"\n" +
 	"\tfix.proto\x12\x06ebb.v1\x1a\ffilter.proto\x1a\n" +
-	"rule.proto\"\xd9\x01\n" +
+	"rule.proto\"\xf8\x01\n" +
 	"\x03Fix\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12+\n" +
 	"\x06revert\x18\x02 \x01(\v2\x11.ebb.v1.FixRevertH\x00R\x06revert\x12\"\n" +
 	"\x03set\x18\x03 \x01(\v2\x0e.ebb.v1.FixSetH\x00R\x03set\x12%\n" +
 	"\x05draft\x18\x04 \x01(\v2\r.ebb.v1.DraftH\x00R\x05draft\x12.\n" +
 	"\arestore\x18\x06 \x01(\v2\x12.ebb.v1.FixRestoreH\x00R\arestore\x12\x10\n" +
-	"\x03job\x18\x05 \x01(\x04R\x03jobB\b\n" +
+	"\x03job\x18\x05 \x01(\x04R\x03job\x12\x1d\n" +
+	"\tunrelated\x18\xe4\x19 \x03(\x04R\tunrelatedB\b\n" +
 	"\x06source\"?\n" +
 	"\tFixRevert\x12\x16\n" +
 	"\x06fields\x18\x01 \x03(\tR\x06fields\x12\x1a\n" +

@@ -41,6 +41,10 @@ func (m *Fix) decode(data []byte, borrow bool) error {
 			d.check(orNew(&v.Restore).decode(d.delimited(), borrow))
 		case 5:
 			m.Job = d.varint()
+		case 3300:
+			for end := unpack(&d, wireVarint, &m.Unrelated); d.before(end); {
+				m.Unrelated = append(m.Unrelated, d.varint())
+			}
 		default:
 			d.unknown(&m.unknownFields)
 		}

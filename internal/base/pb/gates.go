@@ -61,6 +61,8 @@ const (
 	GateScriptSearch Gate = Version7
 	// GateCheckFreezes is for Freeze.check. It could not read such a record.
 	GateCheckFreezes Gate = Version7
+	// GateUnrelatedFixes is for Fix.unrelated. It would refuse it.
+	GateUnrelatedFixes Gate = Version7
 	// GateClearSeen is for ClearCheck.until. It would refuse it.
 	GateClearSeen Gate = Version7
 	// GateRulings is for ChainsQuery.rulings and Account.ruled. It would let an undo reverse a later rewind.

@@ -20,6 +20,9 @@ func (j *Jobs) applyAudit(ctx context.Context, plan *pb.Job, audit *pb.Audit) er
 		return nil
 	}
 	saved, err := j.GetPreview(ctx, audit.Preview)
+	if plan.Fix != nil { // whoever commits it may see other records than whoever saved it
+		plan.Fix.Unrelated = saved.GetQuestion().GetFix().GetUnrelated()
+	}
 	if err != nil {
 		return err
 	} else if !previewed(saved, specOf(plan, plan.Spans), audit.At) {

@@ -128,6 +128,9 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	} else if settings.Settings == nil { // they could not be read
 		return nil, refusal
 	}
+	if refusal == nil {
+		refusal = j.checkUnrelated(ctx, plan)
+	}
 	plan.User = user
 	tokenKey := fmt.Sprintf("%s%x/%x", tokenPrefix, user, req.Token)
 	var job *pb.Job

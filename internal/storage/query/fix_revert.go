@@ -72,6 +72,12 @@ func (r *reverter) chooses(w *chain.Write) bool {
 	return w.At <= r.query.Fix.At && w.Chosen(r.query.Rule.Filter)
 }
 
+// mayHaveReverted reports whether a write is that of a fix which is chosen itself, or may have taken out chosen writes.
+func (r *reverter) mayHaveReverted(w *pastWrite) bool {
+	id := pb.FixOfTag(w.By.Tag)
+	return id != 0 && (w.chosen || !slices.Contains(r.query.Fix.Unrelated, id))
+}
+
 // unit names what goes or stays as one with a write.
 func (r *reverter) unit(key []byte, w *chain.Write) uint64 {
 	if r.query.Rule.Dependents == pb.Rule_CUT {
@@ -224,7 +230,7 @@ func (r *reverter) gather(key []byte, base pastWrite) (value []byte, exists, who
 			added = w.Kind == chain.Add
 		default:
 			whole = whole && (w.held || w.Kind == chain.Add)
-			write := revert.Write{Value: r.values[w.from:w.to], Kind: w.Kind, Chosen: w.chosen, Fix: pb.FixOfTag(w.By.Tag) != 0}
+			write := revert.Write{Value: r.values[w.from:w.to], Kind: w.Kind, Chosen: w.chosen, Fix: r.mayHaveReverted(&w)}
 			if w.Kind == chain.Add {
 				write.Value, write.Amount = nil, w.Number
 			}
