@@ -9,9 +9,13 @@ My first guess was narrower. The purge said that it waited for the meta range's 
 
 | Option | Verdict |
 |---|---|
-| Each node reports the last erasure that it has scrubbed, and the lowest counts | Not built. A node forgets that number while it scrubs again, on purpose, since a late replica can bring old values. |
-| **No erasure comes due until those before it are purged** | Chosen. The later ones then share one scrub. The cost is that while a purge waits for a dead node, the others keep the values of later erasures, hidden. |
+| No erasure comes due until those before it are purged | Built, and reverted. Each purge can wait a minute for the meta range's history. In turn those minutes add up, and the black-box test's limit of two was missed. While one node is dead, the others also keep the values of later erasures. |
+| Each node reports the last erasure that it has scrubbed | Not needed, and it would change the protocol. The answers are monotonic, so the leader can bisect with the question that it has. |
+| **A node keeps what it has scrubbed, and the leader finds the last erasure that all confirm** | Chosen. |
 
-**Test.** `TestPurgeKeepsUpWithSteadyErasures` erases a key every second in the simulator. Before the change none of 150 was purged.
+**Fix.** A node used to forget its progress whenever it began a scrub or deleted any erased key, since a late replica can bring old values. Now its progress falls only to just before the first erasure whose values have turned up. A running scrub's aim falls by the same rule, which replaces a flag and a counter.
+Every step of a scrub, the wait for the meta range included, is about the erasures that were due when it began. So an erasure is purged within two scrubs of the slowest node.
 
-**Open again.** The fix above is reverted. Each purge waits a minute for the meta range's history, so purges in turn missed the black-box test's limit of two minutes. Its test went with it.
+**Cost.** The leader asks the nodes up to 17 more times for each purge, and only once they have all confirmed its first erasure. A node that gets old values back scrubs the spans of every erasure since, where it took only those of the range. Nodes of 0.6.0 still confirm nothing while erasures keep coming.
+
+**Test.** `TestPurgeKeepsUpWithSteadyErasures` erases a tenant every second in the simulator, and searches the disks. Before the change none of 40 was purged, and none of 190 beside drafts.

@@ -50,6 +50,12 @@ func init() {
 		{name: "erasure: the tables are not scrubbed", scenario: purges, edits: []edit{
 			{"kv/store.scrubFiles", "s.scrubEngine,", ""},
 		}},
+		{name: "erasure: a snapshot on the wire is not waited for", scenario: "TestPurgeWaitsForASnapshotOnTheWire", edits: []edit{
+			{"kv/store.receivesValuesOf", "in.offer.Scrubbed < id", "false"},
+		}},
+		{name: "erasure: a scrub counts for erasures that came due after it began", scenario: "TestPurgeKeepsUpWithSteadyErasures", edits: []edit{
+			{"kv/store.checkScrub", "false, s.scrub.aim", "false, s.shared.Erasures.GetDue()"},
+		}},
 		{name: "erasure: a pinned repair misses the purged writes", scenario: purges, edits: []edit{
 			{"cluster/repair.checkOthers", "&& !p.mayLackErasedWrites()", ""},
 		}},

@@ -59,6 +59,8 @@ const (
 	GatePinGrants Gate = Version7
 	// GateScriptSearch is for SearchBackup.deletions and others. It would refuse them.
 	GateScriptSearch Gate = Version7
+	// GateScrubbedSnapshots is for SnapshotChunk.scrubbed. It would refuse the offer.
+	GateScrubbedSnapshots Gate = Version7
 	// GateCheckFreezes is for Freeze.check. It could not read such a record.
 	GateCheckFreezes Gate = Version7
 	// GateUnrelatedFixes is for Fix.unrelated. It would refuse it.

@@ -1572,7 +1572,9 @@ type SnapshotChunk struct {
 	// how far the receiver has applied. Of the other fields, only range and index are set.
 	Backfill *RangeMessage `protobuf:"bytes,220,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	// The data is one block of S2. Since cluster version 4.
-	Compressed    bool `protobuf:"varint,480,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	Compressed bool `protobuf:"varint,480,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	// The offer says that the snapshot has no value of the erasures up to this id. Since cluster version 7.
+	Scrubbed      uint64 `protobuf:"varint,3700,opt,name=scrubbed,proto3" json:"scrubbed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1677,13 @@ func (x *SnapshotChunk) GetCompressed() bool {
 		return x.Compressed
 	}
 	return false
+}
+
+func (x *SnapshotChunk) GetScrubbed() uint64 {
+	if x != nil {
+		return x.Scrubbed
+	}
+	return 0
 }
 
 var File_replication_proto protoreflect.FileDescriptor
@@ -1838,7 +1847,7 @@ const file_replication_proto_rawDesc = "" +
 	"unsurveyed\x12$\n" +
 	"\rforwards_keys\x18\xb6\x01 \x01(\bR\fforwardsKeys\x12#\n" +
 	"\x05locks\x18\x98\x02 \x03(\v2\f.ebb.v1.LockR\x05locks\x12/\n" +
-	"\tdecisions\x18\x99\x02 \x03(\v2\x10.ebb.v1.DecisionR\tdecisions\"\xa6\x02\n" +
+	"\tdecisions\x18\x99\x02 \x03(\v2\x10.ebb.v1.DecisionR\tdecisions\"\xc3\x02\n" +
 	"\rSnapshotChunk\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\x06R\x06stream\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12#\n" +
@@ -1851,7 +1860,8 @@ const file_replication_proto_rawDesc = "" +
 	"\bbackfill\x18\xdc\x01 \x01(\v2\x14.ebb.v1.RangeMessageR\bbackfill\x12\x1f\n" +
 	"\n" +
 	"compressed\x18\xe0\x03 \x01(\bR\n" +
-	"compressed*&\n" +
+	"compressed\x12\x1b\n" +
+	"\bscrubbed\x18\xf4\x1c \x01(\x04R\bscrubbed*&\n" +
 	"\x04Room\x12\t\n" +
 	"\x05AMPLE\x10\x00\x12\b\n" +
 	"\x04FULL\x10\x01\x12\t\n" +

@@ -414,6 +414,8 @@ func (m *SnapshotChunk) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Backfill).decode(d.delimited(), borrow))
 		case 480:
 			m.Compressed = d.varint() != 0
+		case 3700:
+			m.Scrubbed = d.varint()
 		default:
 			d.unknown(&m.unknownFields)
 		}

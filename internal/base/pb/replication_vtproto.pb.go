@@ -407,6 +407,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Bytes = m.Bytes
 	r.Backfill = m.Backfill.CloneVT()
 	r.Compressed = m.Compressed
+	r.Scrubbed = m.Scrubbed
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1772,6 +1773,15 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Scrubbed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Scrubbed))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe7
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Compressed {
 		i--
 		if m.Compressed {
@@ -2423,6 +2433,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	}
 	if m.Compressed {
 		n += 3
+	}
+	if m.Scrubbed != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Scrubbed))
 	}
 	n += len(m.unknownFields)
 	return n

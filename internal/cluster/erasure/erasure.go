@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -129,7 +130,7 @@ func (s Service) Purge(ctx context.Context) error {
 	// A recovery can make an erasure due before it is hidden.
 	if e, upTo := records.Erased, min(records.Erased.GetDue(), uint64(keys.CountHidden(records.Erased))); upTo > e.GetPurged() {
 		if err = s.Unquote(ctx, e.Entries[:e.Due]); err == nil {
-			err = s.confirmPurged(ctx, upTo)
+			err = s.confirmPurged(ctx, e.Purged+1, upTo)
 		}
 	}
 	if due := NextDue(records.Erased, records.Policy); err == nil && due > records.Erased.GetDue() {
@@ -138,16 +139,23 @@ func (s Service) Purge(ctx context.Context) error {
 	return err
 }
 
-// confirmPurged asks twice. In the first round a node that has answered could still be sent a snapshot by one that has not.
-func (s Service) confirmPurged(ctx context.Context, id uint64) error {
-	for range 2 {
+// confirmPurged records as purged as many of some erasures as every node has scrubbed. The nodes may be at work on the later ones.
+func (s Service) confirmPurged(ctx context.Context, first, last uint64) error {
+	ask := func(id uint64) error {
 		records, err := s.Meta.Snapshot(ctx)
 		if err != nil {
 			return err
 		}
-		if err := s.askNodes(ctx, records.Nodes, &pb.ConfirmErasures{Purged: id}); err != nil {
-			return s.Meta.NoteErasuresWait(ctx, true, err.Error())
-		}
+		return s.askNodes(ctx, records.Nodes, &pb.ConfirmErasures{Purged: id})
+	}
+	id, err := first, ask(first)
+	if err == nil {
+		id += uint64(sort.Search(int(last-first), func(i int) bool { return ask(first+1+uint64(i)) != nil }))
+		// In the first round for that id, a node that had answered could still be sent a snapshot by one that had not.
+		err = ask(id)
+	}
+	if err != nil {
+		return s.Meta.NoteErasuresWait(ctx, true, err.Error())
 	}
 	return s.Meta.NotePurged(ctx, id)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 
 // A scrub gets the values of erased keys out of the node's files, once its replicas have deleted them. Every node
 // does one, since it may have had the keys in a replica that has since moved.
+//
+// Progress is one number: the last erasure of which the node has no value. A scrub raises it to the erasure that was due when
+// it began, whatever comes due meanwhile. It falls only if the values of one of those erasures turn up again.
 
 const (
 	scrubPoll = 100 * time.Millisecond
@@ -29,13 +33,9 @@ const (
 
 // scrubber is the node's progress with that. Its fields belong to the loop, unless they are atomic.
 type scrubber struct {
-	// done is the last erasure whose values are in no file.
-	done    uint64
-	running bool
-	// void says that the running scrub will not count.
-	void bool
-	// arrivals counts the replicas that have brought erased values.
-	arrivals uint64
+	// done is the last erasure whose values are in no file, and aim is what the running scrub will make that.
+	done, aim uint64
+	running   bool
 	// cutsLog is set while the log before the position logCut is being removed.
 	cutsLog  bool
 	logCut   int64
@@ -74,21 +74,21 @@ func (s *Store) Erasures() keys.Erasures { return *cmp.Or(s.scrub.erasures.Load(
 // ConfirmErasures serves that request, without waiting.
 func (s *Store) ConfirmErasures(c *pb.ConfirmErasures) error {
 	var why string
-	err := s.loop.onLoop(func() {
-		if s.checkScrub(); uint64(len(s.shared.Erasures.GetEntries())) < c.GetHidden() || s.shared.Erasures.GetDue() < c.GetPurged() {
+	var entries []*pb.ErasedKeys_Entry
+	check := func() {
+		entries = s.shared.Erasures.GetEntries()
+		if s.checkScrub(); uint64(len(entries)) < c.GetHidden() || s.shared.Erasures.GetDue() < c.GetPurged() {
 			why = "has yet to hear of it"
-		} else if c.GetPurged() > 0 && (s.scrub.done < c.Purged || len(s.shared.Unscrubbed) > 0) {
-			why = *cmp.Or(s.scrub.doing.Load(), new("has yet to begin"))
-		} else if c.GetPurged() > 0 && slices.ContainsFunc(s.receiver.incoming, func(in *incoming) bool { return in.clearing != nil }) {
-			why = installing
+		} else if c.GetPurged() > 0 {
+			why = s.whyNotPurged(c.Purged)
 		}
-	})
+	}
+	err := s.loop.onLoop(check)
 	if err == nil && why == "" && c.GetPurged() > 0 { // the node may have crashed just after a snapshot
-		err = s.loop.visitAll(func(r *replica.Replica) {
-			if s.noteValues(r); len(s.shared.Unscrubbed) > 0 {
-				why = "has been sent the keys again, and has yet to delete them"
-			}
-		})
+		set := keys.OfErasures(entries[:c.Purged])
+		if err = s.loop.visitAll(func(r *replica.Replica) { s.noteValuesOf(r, set) }); err == nil {
+			err = s.loop.onLoop(check)
+		}
 	}
 	if err == nil && why == "" && c.GetHidden() > 0 {
 		err = s.loop.visitAll(func(r *replica.Replica) {
@@ -103,54 +103,96 @@ func (s *Store) ConfirmErasures(c *pb.ConfirmErasures) error {
 	return err
 }
 
+// whyNotPurged returns what may still have values of the erasures up to an id, or "". A snapshot that is under way has
+// whatever its sender had when it was taken, even if that was only in memory. So it counts at both ends.
+func (s *Store) whyNotPurged(id uint64) string {
+	switch {
+	case s.scrubbed() < id:
+		return *cmp.Or(s.scrub.doing.Load(), new("has yet to begin"))
+	case s.sender.sendsValuesOf(id):
+		return "is sending a snapshot from before the purge"
+	case s.receiver.receivesValuesOf(id):
+		return "is receiving a snapshot from before the purge"
+	}
+	return ""
+}
+
+// scrubbed returns the last erasure whose values are in no file, given all that the replicas have deleted so far.
+func (s *Store) scrubbed() uint64 {
+	if deleted := s.shared.Unscrubbed; len(deleted) > 0 {
+		entries := s.shared.Erasures.GetEntries()
+		first := slices.IndexFunc(entries, func(e *pb.ErasedKeys_Entry) bool { return keys.Meet(e.Spans, deleted) })
+		if first < 0 { // the range's log is ahead of the node's list
+			first = len(entries)
+		}
+		s.scrub.lower(uint64(first))
+		s.shared.Unscrubbed = nil
+	}
+	return s.scrub.done
+}
+
+// lower notes that the files may have values of the erasures after an id.
+func (sc *scrubber) lower(id uint64) { sc.done, sc.aim = min(sc.done, id), min(sc.aim, id) }
+
 // checkScrub starts a scrub if one is due.
 func (s *Store) checkScrub() {
-	e := s.shared.Erasures
-	if s.scrub.running || s.scrub.done >= e.GetDue() && len(s.shared.Unscrubbed) == 0 {
+	due := s.shared.Erasures.GetDue()
+	if s.scrubbed() >= due || s.scrub.running {
 		return
 	}
-	// A replica that arrives late brings the keys of an erasure that has been scrubbed already.
-	done, due := min(s.scrub.done, e.GetDue()), e.GetDue()
-	set := keys.Union(s.shared.Unscrubbed, keys.OfErasures(e.GetEntries()[done:due]))
-	s.scrub.running, s.scrub.done = true, 0
+	s.scrub.running = true
+	entries := s.shared.Erasures.Entries[:due]
 	s.tasks.Go(func() {
-		for err := s.scrubFiles(set); err != nil; err = s.scrubFiles(set) {
+		for err := s.scrubFiles(entries); err != nil; err = s.scrubFiles(entries) {
 			if s.scrub.doing.Store(new("cannot rewrite its files: " + err.Error())); !sched.Sleep(s.ctx, s.rt, time.Minute) {
 				return
 			}
 		}
 		_ = s.awaitOnLoop(func() string { // if the store stops, the next start scrubs again
-			if s.scrub.running = false; s.scrub.void {
-				s.scrub.void = false
-			} else if s.scrub.done = due; len(s.shared.Unscrubbed) == 0 {
-				s.saveScrubbed(due)
-			}
+			s.loop.commit()
+			s.scrubbed()
+			s.scrub.running, s.scrub.done = false, s.scrub.aim
+			s.saveScrubbed(s.scrub.done)
 			s.scrub.doing.Store(nil)
 			return ""
 		})
 	})
 }
 
-// voidScrub has the node scrub again for a purge that is under way. A snapshot of the meta range calls for that, since
-// its old versions may quote erased values, and no deletion in its log will say so. The snapshot reaches the disk after this batch.
-func (s *Store) voidScrub() {
-	if purged := s.shared.Erasures.GetPurged(); s.scrub.running || s.scrub.done > purged {
-		s.scrub.void, s.scrub.done = s.scrub.running, min(s.scrub.done, purged)
-		s.saveScrubbed(0)
+// scrubAgain is lower for values that no deletion has recorded on the disk.
+func (s *Store) scrubAgain(after uint64) {
+	if max(s.scrubbed(), s.scrub.aim) > after {
+		s.scrub.lower(after)
+		s.saveScrubbed(s.scrub.done)
 	}
 }
 
-// noteValues calls for another scrub if a replica has values that are due to go. A snapshot brings those if it was taken before
-// its range had deleted them. The deletion may never be applied here, since another snapshot may overtake it.
+// voidScrub has the node scrub again for a purge that is under way. A snapshot of the meta range calls for that, since
+// its old versions may quote erased values, and no deletion in its log will say so. The snapshot reaches the disk after this batch.
+func (s *Store) voidScrub() { s.scrubAgain(s.shared.Erasures.GetPurged()) }
+
+// noteValues calls for another scrub if a replica has values that a scrub has taken, or is taking. A snapshot brings those if it was
+// taken before its range had deleted them. The deletion may never be applied here, since another snapshot may overtake it.
 func (s *Store) noteValues(r *replica.Replica) {
 	e := &s.shared.Erasures
-	if len(e.Doomed) == 0 || r.Stopped() {
+	if taken := max(s.scrub.done, s.scrub.aim); taken >= e.GetDue() {
+		s.noteValuesOf(r, e.Doomed)
+	} else {
+		s.noteValuesOf(r, keys.OfErasures(e.Entries[:taken]))
+	}
+}
+
+// noteValuesOf does that for the keys of the first few erasures.
+func (s *Store) noteValuesOf(r *replica.Replica, set []*pb.Span) {
+	if len(set) == 0 || r.Stopped() {
 		return
 	}
-	if staged := r.Eraser.DropStagedValues(e.Doomed); staged || r.Eraser.HoldsValuesOf(e.Doomed) {
-		set := keys.Union(keys.Clip(e.Doomed, r.Range().Span), keys.OfErasures(e.GetEntries()[e.GetPurged():e.GetDue()]))
-		s.shared.Unscrubbed, s.scrub.arrivals = keys.Union(s.shared.Unscrubbed, set), s.scrub.arrivals+1
-		s.saveScrubbed(0)
+	entries := s.shared.Erasures.GetEntries()
+	if r.Eraser.DropStagedValues(set) {
+		s.scrubAgain(max(s.shared.Erasures.GetPurged(), 1) - 1) // any scrub rewrites the records
+	}
+	if r.Eraser.HoldsValuesOf(set) {
+		s.scrubAgain(uint64(sort.Search(len(entries), func(i int) bool { return r.Eraser.HoldsValuesOf(keys.OfErasures(entries[:i+1])) })))
 	}
 }
 
@@ -161,8 +203,16 @@ func (s *Store) saveScrubbed(id uint64) {
 	s.fail(b.Commit())
 }
 
-func (s *Store) scrubFiles(set []*pb.Span) error {
-	for _, step := range []func([]*pb.Span) error{s.awaitDeletions, s.awaitMeta, s.scrubChangeIndexes, s.scrubLog, s.scrubEngine, s.awaitBacklog} {
+// scrubFiles takes the values of the first few erasures.
+func (s *Store) scrubFiles(entries []*pb.ErasedKeys_Entry) error {
+	set, err := s.awaitDeletions(entries)
+	if err == nil {
+		err = s.awaitMeta(uint64(len(entries)))
+	}
+	if err != nil {
+		return err
+	}
+	for _, step := range []func([]*pb.Span) error{s.scrubChangeIndexes, s.scrubLog, s.scrubEngine, s.awaitBacklog} {
 		if err := step(set); err != nil {
 			return err
 		}
@@ -197,12 +247,15 @@ func (s *Store) awaitOnLoop(check func() (why string)) error {
 	})
 }
 
-func (s *Store) awaitDeletions(set []*pb.Span) error {
-	var arrivals uint64
+// awaitDeletions sets the scrub's aim, once the replicas have been looked at without any values turning up. It returns the keys to scrub.
+func (s *Store) awaitDeletions(entries []*pb.ErasedKeys_Entry) (set []*pb.Span, _ error) {
+	due := uint64(len(entries))
 	err := s.poll(func() (why string, _ error) {
-		if err := s.loop.onLoop(func() { arrivals = s.scrub.arrivals }); err != nil {
+		var done uint64
+		if err := s.loop.onLoop(func() { done, s.scrub.aim = min(s.scrubbed(), due), due }); err != nil {
 			return "", err
 		}
+		set = keys.OfErasures(entries[done:])
 		if err := s.loop.visitAll(func(r *replica.Replica) {
 			switch {
 			case r.Stopped() || s.loop.ingesting > 0:
@@ -216,30 +269,27 @@ func (s *Store) awaitDeletions(set []*pb.Span) error {
 		}); err != nil {
 			return "", err
 		}
-		return why, nil
+		err := s.awaitOnLoop(func() string {
+			if s.receiver.receiving(pb.MetaRange) {
+				return installing
+			}
+			s.loop.commit()
+			if s.scrubbed(); s.scrub.aim < due {
+				why = cmp.Or(why, "is deleting the keys")
+			}
+			return ""
+		})
+		return why, err
 	})
-	// Whatever a replica deletes from here on calls for another scrub.
-	return cmp.Or(err, s.awaitOnLoop(func() string {
-		if s.scrub.arrivals == arrivals {
-			s.shared.Unscrubbed = keys.Subtract(s.shared.Unscrubbed, set)
-		}
-		s.loop.commit()
-		return ""
-	}))
+	return set, err
 }
 
-func (s *Store) awaitMeta([]*pb.Span) error {
-	if err := s.awaitOnLoop(func() string {
-		if s.receiver.receiving(pb.MetaRange) {
-			return installing
-		}
-		s.scrub.void = false // the steps from here on see all that has arrived
-		return ""
-	}); err != nil {
-		return err
-	}
-	quotes := func(key, value []byte) bool { return s.cfg.MayQuote != nil && s.cfg.MayQuote(key, value, s.Erasures()) }
+// awaitMeta waits until the meta range quotes none of the erasures up to an id.
+func (s *Store) awaitMeta(id uint64) error {
 	return s.poll(func() (string, error) {
+		entries := s.Erasures().GetEntries() // these may have been dated since the scrub began
+		erasures := keys.IndexErasures(&pb.ErasedKeys{Entries: entries, Due: min(id, uint64(len(entries)))})
+		quotes := func(key, value []byte) bool { return s.cfg.MayQuote != nil && s.cfg.MayQuote(key, value, erasures) }
 		if has, err := s.engine.MetaHas(s.ctx, quotes); !has || err != nil {
 			return "", err
 		}

@@ -32,8 +32,9 @@ type snapshotReceiver struct {
 	// arrived is given each replica that has just been installed.
 	arrived func(*replica.Replica)
 
-	incoming  []*incoming
-	installed uint64
+	// incoming are the snapshots on their way in, and dropped those whose files are being deleted.
+	incoming, dropped []*incoming
+	installed         uint64
 	// withheld is how many of the maxReceiving places are not offered. Snapshots that share a slow link can all
 	// be abandoned between two pieces, over and over. So each that is halves the places, and each that arrives adds one.
 	withheld int
@@ -58,6 +59,11 @@ func (s *snapshotReceiver) installing(rangeID uint64) bool {
 
 func (s *snapshotReceiver) receiving(rangeID uint64) bool {
 	return slices.ContainsFunc(s.incoming, func(in *incoming) bool { return in.offer.Range.Id == rangeID })
+}
+
+// receivesValuesOf reports whether a snapshot on its way in may have values of the erasures up to an id.
+func (s *snapshotReceiver) receivesValuesOf(id uint64) bool {
+	return slices.ContainsFunc(slices.Concat(s.incoming, s.dropped), func(in *incoming) bool { return in.offer.Scrubbed < id })
 }
 
 func (s *snapshotReceiver) largeIncoming() (count int) {
@@ -274,7 +280,11 @@ func (s *snapshotReceiver) dropIncoming(drop func(*incoming) bool) {
 		if !drop(in) {
 			return false
 		}
-		s.tasks.Go(in.data.Abort) // which deletes files
+		s.dropped = append(s.dropped, in)
+		s.tasks.Go(func() {
+			in.data.Abort()
+			s.loop.soon(func() { s.dropped = slices.DeleteFunc(s.dropped, func(other *incoming) bool { return other == in }) })
+		})
 		return true
 	})
 }

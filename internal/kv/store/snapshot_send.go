@@ -35,10 +35,14 @@ type snapshotSender struct {
 	loop    *loop
 	space   *diskSpace
 	backlog *backlog.Backlog
+	// scrubbed returns the last erasure whose values are in none of the node's files.
+	scrubbed func() uint64
 
 	waiting []transfer
 	// sending has the size of each snapshot that is under way.
 	sending map[transfer]int64
+	// taken has, for each snapshot that has been taken and has not ended, what scrubbed returned then.
+	taken map[transfer]uint64
 	// failing has the transfers that have failed since they last succeeded.
 	failing []*failingTransfer
 	// paidUntil is when the bytes sent so far will have been earned at the cluster's copy rate.
@@ -105,11 +109,22 @@ func (s *snapshotSender) runTransfer(t transfer) {
 	}
 	s.loop.soon(func() {
 		delete(s.sending, t)
+		delete(s.taken, t)
 		s.noteTransfer(t, err)
 		t.replica.Group().SnapshotSent(t.to, index, err == nil)
 		s.endCopy(t, err == nil)
 		s.startSnapshots()
 	})
+}
+
+// sendsValuesOf reports whether a snapshot on its way out may have values of the erasures up to an id.
+func (s *snapshotSender) sendsValuesOf(id uint64) bool {
+	for _, scrubbed := range s.taken {
+		if scrubbed < id {
+			return true
+		}
+	}
+	return false
 }
 
 // sendSnapshot copies the replica as it is now, and returns the index that it has applied.
@@ -129,6 +144,9 @@ func (s *snapshotSender) sendSnapshot(t transfer) (index uint64, err error) {
 		} else {
 			s.loop.commit()
 			offer = &pb.SnapshotChunk{Stream: s.rt.Uint64(), Range: desc, Index: r.Index(), Bytes: r.Bytes(), Large: s.isLarge(int64(r.Bytes()))}
+			if s.taken[t] = s.scrubbed(); s.loop.shared.Window.Policy.Allows(pb.GateScrubbedSnapshots) {
+				offer.Scrubbed = s.taken[t]
+			}
 			s.chasers = append(s.chasers, &chaser{transfer: t, copying: true, match: offer.Index})
 			out, err = s.engine.NewOutgoing(desc.Id, replica.Space(desc.Id), desc.Span)
 		}
