@@ -22,7 +22,9 @@ import (
 func (a repairCommands) fix(ctx context.Context, plan client.FixPlan, f planFlags, skipUnjudged bool) error {
 	plan.Reason = cmp.Or(f.reason, plan.Reason)
 	var warnings []client.Warning
-	if !f.noPreview {
+	// Only a preview finds the unjudged rows, so it is made even if it is not to be shown.
+	strict := f.yes && plan.Set != nil && plan.Preview == "" && !skipUnjudged
+	if !f.noPreview || strict {
 		const counting = "Working out the fix"
 		progress, set := a.following(counting)
 		p, err := a.client.Fixes().Preview(client.WithProgress(ctx, func(p client.Progress) { set(counting + ": " + p.String()) }), plan)
@@ -33,7 +35,11 @@ func (a repairCommands) fix(ctx context.Context, plan client.FixPlan, f planFlag
 		if f.dryRun {
 			return a.dryRunFix(ctx, p, f.changeFlags)
 		}
-		if proceed, err := a.approveFix(ctx, p, f.yes, skipUnjudged); !proceed {
+		if f.noPreview {
+			if err := checkJudged(p); err != nil {
+				return err
+			}
+		} else if proceed, err := a.approveFix(ctx, p, f.yes, strict); !proceed {
 			return err
 		}
 		plan, warnings = p.Plan, p.Warnings
@@ -107,8 +113,16 @@ func (a repairCommands) dryRunFix(ctx context.Context, p *client.FixPreview, f c
 	return nil
 }
 
+// checkJudged refuses a computed fix that would leave rows for which its expressions have no result.
+func checkJudged(p *client.FixPreview) error {
+	if n := (view.FixOutcome{Plan: p.Plan, Account: p.Account}).Count(client.NoResult, client.NotJSON); n > 0 {
+		return usagef("the expressions have no result for %s, so no fix was started; mend them, or add --skip-unjudged to fix the others", text.Count(n, "row"))
+	}
+	return nil
+}
+
 // approveFix shows a preview where the person will see it, and asks unless told not to.
-func (a repairCommands) approveFix(ctx context.Context, p *client.FixPreview, yes, skipUnjudged bool) (bool, error) {
+func (a repairCommands) approveFix(ctx context.Context, p *client.FixPreview, yes, strict bool) (bool, error) {
 	if err := a.nothingMatches(p); err != nil {
 		return false, err
 	}
@@ -121,11 +135,12 @@ func (a repairCommands) approveFix(ctx context.Context, p *client.FixPreview, ye
 		out.printFixAdvice(ctx, p)
 	}
 	_ = out.stdout.Flush()
+	if err := checkJudged(p); strict && err != nil {
+		return false, err
+	}
 	// A restore is recorded even if the keys are right already, so that no undo of an earlier repair changes them.
-	unjudged, idle := outcome.Count(client.NoResult, client.NotJSON), p.Account.Writes() == 0 && p.Plan.Restore == nil && warningOf(p, client.RaisesCounters) == ""
+	idle := p.Account.Writes() == 0 && p.Plan.Restore == nil && warningOf(p, client.RaisesCounters) == ""
 	switch {
-	case yes && unjudged > 0 && p.Plan.Set != nil && p.Plan.Preview == "" && !skipUnjudged:
-		return false, usagef("the expressions have no result for %s, so no fix was started; mend them, or add --skip-unjudged to fix the others", text.Count(unjudged, "row"))
 	case idle && a.json:
 		return false, a.printJSON(result.FixPreviewOf(p, ""))
 	case idle:
