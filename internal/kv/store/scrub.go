@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"sort"
 	"sync/atomic"
 	"time"
 
@@ -19,9 +18,6 @@ import (
 
 // A scrub gets the values of erased keys out of the node's files, once its replicas have deleted them. Every node
 // does one, since it may have had the keys in a replica that has since moved.
-//
-// Progress is one number: the last erasure of which the node has no value. A scrub raises it to the erasure that was due when
-// it began, whatever comes due meanwhile. It falls only if the values of one of those erasures turn up again.
 
 const (
 	scrubPoll = 100 * time.Millisecond
@@ -31,11 +27,10 @@ const (
 	installing = "is installing a snapshot"
 )
 
-// scrubber is the node's progress with that. Its fields belong to the loop, unless they are atomic.
+// scrubber is the state of that work. Its fields belong to the loop, unless they are atomic.
 type scrubber struct {
-	// done is the last erasure whose values are in no file, and aim is what the running scrub will make that.
-	done, aim uint64
-	running   bool
+	scrubProgress
+	running bool
 	// cutsLog is set while the log before the position logCut is being removed.
 	cutsLog  bool
 	logCut   int64
@@ -86,7 +81,7 @@ func (s *Store) ConfirmErasures(c *pb.ConfirmErasures) error {
 	err := s.loop.onLoop(check)
 	if err == nil && why == "" && c.GetPurged() > 0 { // the node may have crashed just after a snapshot
 		set := keys.OfErasures(entries[:c.Purged])
-		if err = s.loop.visitAll(func(r *replica.Replica) { s.noteValuesOf(r, set) }); err == nil {
+		if err = s.loop.visitAll(func(r *replica.Replica) { s.scrub.noteValuesOf(r, set) }); err == nil {
 			err = s.loop.onLoop(check)
 		}
 	}
@@ -107,7 +102,7 @@ func (s *Store) ConfirmErasures(c *pb.ConfirmErasures) error {
 // whatever its sender had when it was taken, even if that was only in memory. So it counts at both ends.
 func (s *Store) whyNotPurged(id uint64) string {
 	switch {
-	case s.scrubbed() < id:
+	case s.scrub.scrubbed() < id:
 		return *cmp.Or(s.scrub.doing.Load(), new("has yet to begin"))
 	case s.sender.sendsValuesOf(id):
 		return "is sending a snapshot from before the purge"
@@ -117,27 +112,10 @@ func (s *Store) whyNotPurged(id uint64) string {
 	return ""
 }
 
-// scrubbed returns the last erasure whose values are in no file, given all that the replicas have deleted so far.
-func (s *Store) scrubbed() uint64 {
-	if deleted := s.shared.Unscrubbed; len(deleted) > 0 {
-		entries := s.shared.Erasures.GetEntries()
-		first := slices.IndexFunc(entries, func(e *pb.ErasedKeys_Entry) bool { return keys.Meet(e.Spans, deleted) })
-		if first < 0 { // the range's log is ahead of the node's list
-			first = len(entries)
-		}
-		s.scrub.lower(uint64(first))
-		s.shared.Unscrubbed = nil
-	}
-	return s.scrub.done
-}
-
-// lower notes that the files may have values of the erasures after an id.
-func (sc *scrubber) lower(id uint64) { sc.done, sc.aim = min(sc.done, id), min(sc.aim, id) }
-
 // checkScrub starts a scrub if one is due.
 func (s *Store) checkScrub() {
 	due := s.shared.Erasures.GetDue()
-	if s.scrubbed() >= due || s.scrub.running {
+	if s.scrub.scrubbed() >= due || s.scrub.running {
 		return
 	}
 	s.scrub.running = true
@@ -150,57 +128,13 @@ func (s *Store) checkScrub() {
 		}
 		_ = s.awaitOnLoop(func() string { // if the store stops, the next start scrubs again
 			s.loop.commit()
-			s.scrubbed()
+			s.scrub.scrubbed()
 			s.scrub.running, s.scrub.done = false, s.scrub.aim
-			s.saveScrubbed(s.scrub.done)
+			s.scrub.save()
 			s.scrub.doing.Store(nil)
 			return ""
 		})
 	})
-}
-
-// scrubAgain is lower for values that no deletion has recorded on the disk.
-func (s *Store) scrubAgain(after uint64) {
-	if max(s.scrubbed(), s.scrub.aim) > after {
-		s.scrub.lower(after)
-		s.saveScrubbed(s.scrub.done)
-	}
-}
-
-// voidScrub has the node scrub again for a purge that is under way. A snapshot of the meta range calls for that, since
-// its old versions may quote erased values, and no deletion in its log will say so. The snapshot reaches the disk after this batch.
-func (s *Store) voidScrub() { s.scrubAgain(s.shared.Erasures.GetPurged()) }
-
-// noteValues calls for another scrub if a replica has values that a scrub has taken, or is taking. A snapshot brings those if it was
-// taken before its range had deleted them. The deletion may never be applied here, since another snapshot may overtake it.
-func (s *Store) noteValues(r *replica.Replica) {
-	e := &s.shared.Erasures
-	if taken := max(s.scrub.done, s.scrub.aim); taken >= e.GetDue() {
-		s.noteValuesOf(r, e.Doomed)
-	} else {
-		s.noteValuesOf(r, keys.OfErasures(e.Entries[:taken]))
-	}
-}
-
-// noteValuesOf does that for the keys of the first few erasures.
-func (s *Store) noteValuesOf(r *replica.Replica, set []*pb.Span) {
-	if len(set) == 0 || r.Stopped() {
-		return
-	}
-	entries := s.shared.Erasures.GetEntries()
-	if r.Eraser.DropStagedValues(set) {
-		s.scrubAgain(max(s.shared.Erasures.GetPurged(), 1) - 1) // any scrub rewrites the records
-	}
-	if r.Eraser.HoldsValuesOf(set) {
-		s.scrubAgain(uint64(sort.Search(len(entries), func(i int) bool { return r.Eraser.HoldsValuesOf(keys.OfErasures(entries[:i+1])) })))
-	}
-}
-
-func (s *Store) saveScrubbed(id uint64) {
-	s.loop.commit()
-	b := s.engine.NewBatch()
-	b.SetScrubbed(id)
-	s.fail(b.Commit())
 }
 
 // scrubFiles takes the values of the first few erasures.
@@ -252,7 +186,7 @@ func (s *Store) awaitDeletions(entries []*pb.ErasedKeys_Entry) (set []*pb.Span, 
 	due := uint64(len(entries))
 	err := s.poll(func() (why string, _ error) {
 		var done uint64
-		if err := s.loop.onLoop(func() { done, s.scrub.aim = min(s.scrubbed(), due), due }); err != nil {
+		if err := s.loop.onLoop(func() { done, s.scrub.aim = min(s.scrub.scrubbed(), due), due }); err != nil {
 			return "", err
 		}
 		set = keys.OfErasures(entries[done:])
@@ -274,7 +208,7 @@ func (s *Store) awaitDeletions(entries []*pb.ErasedKeys_Entry) (set []*pb.Span, 
 				return installing
 			}
 			s.loop.commit()
-			if s.scrubbed(); s.scrub.aim < due {
+			if s.scrub.scrubbed(); s.scrub.aim < due {
 				why = cmp.Or(why, "is deleting the keys")
 			}
 			return ""

@@ -138,8 +138,9 @@ func newStore(cfg Config) *Store {
 	s.statusSnapshot.Store(&statusSnapshot{})
 	s.space = diskSpace{resources: s.resources, shared: &s.shared}
 	s.absences = absences{resources: s.resources, replicas: &s.loop.replicas, space: &s.space}
-	s.sender = snapshotSender{resources: s.resources, loop: s.loop, space: &s.space, scrubbed: s.scrubbed, sending: map[transfer]int64{}, taken: map[transfer]uint64{}}
-	s.receiver = snapshotReceiver{resources: s.resources, loop: s.loop, space: &s.space, expectMeta: s.voidScrub, arrived: s.noteValues}
+	s.scrub.scrubProgress = scrubProgress{resources: s.resources, loop: s.loop}
+	s.sender = snapshotSender{resources: s.resources, loop: s.loop, space: &s.space, scrubbed: s.scrub.scrubbed, sending: map[transfer]int64{}, taken: map[transfer]uint64{}}
+	s.receiver = snapshotReceiver{resources: s.resources, loop: s.loop, space: &s.space, expectMeta: s.scrub.voidScrub, arrived: s.scrub.noteValues}
 	s.mender = mender{resources: s.resources, loop: s.loop}
 	return s
 }
