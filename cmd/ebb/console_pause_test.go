@@ -35,7 +35,7 @@ func TestConsoleTakesAFormOnAConnectionFromBeforeAPause(t *testing.T) {
 	cluster.Pause(0)
 	time.Sleep(6 * time.Second) // a shorter pause ends no connection
 	cluster.Resume(0)
-	s.eventually("ebb put k 1 && sleep 1")
+	s.eventually("ebb put k 1 && sleep 1") // connections that come just after a pause count as older than it
 	if page := visit(http.MethodPost, "indexes?name=by_n&over=doc/&on=value.n"); !strings.Contains(page, "Drop this index") {
 		t.Fatalf("the form was answered with %s", page)
 	}

@@ -43,12 +43,12 @@ func (f *front) whileBrowserWaits(next http.Handler) http.Handler {
 			return
 		}
 		origin, err := f.originOfForm(r, sent)
-		if err != nil && dated { // a browser that is still there sends it again, on a connection from after the stall
-			w.Header().Set("Connection", "close")
-			sendBack("")
-			return
-		} else if err != nil {
-			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		if err != nil {
+			if w.Header().Set("Connection", "close"); dated {
+				sendBack("") // a browser that is still there sends it again, on a connection from after the stall
+			} else {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			}
 			return
 		}
 		page := &formAnswer{ResponseWriter: w}
@@ -100,7 +100,10 @@ var errBrowserGone = pb.Errorf(pb.Code_UNAVAILABLE, "the browser no longer waits
 // Otherwise its sender may since have found them not made.
 func (f *front) originOfForm(r *http.Request, sent int64) (*route.Origin, error) {
 	local := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
-	date, err := dateOf(local)
+	date, err := local.(datedAddr).conn.date()
+	if err != nil {
+		return nil, err
+	}
 	conn, deadline := connOf(r), time.Now().Add(formLife)
 	return &route.Origin{Expires: min(date, sent) + formLife.Microseconds(), Allowed: func() error {
 		ctx, cancel := context.WithDeadline(r.Context(), deadline)
@@ -111,5 +114,5 @@ func (f *front) originOfForm(r *http.Request, sent int64) (*route.Origin, error)
 		}
 		_, err := dateOf(local)
 		return err
-	}}, err
+	}}, nil
 }

@@ -124,7 +124,7 @@ type datedConn struct {
 	stalls *stalls
 	epoch  *epoch
 
-	// Only a connection that has asked for a date closes with its epoch.
+	// Only a connection that has been given to dateOf closes with its epoch.
 	enrol    sync.Once
 	withdraw func() bool
 }
@@ -156,6 +156,11 @@ func (f *front) date() int64 {
 func dateOf(local net.Addr) (int64, error) {
 	c := local.(datedAddr).conn
 	c.enrol.Do(func() { c.withdraw = context.AfterFunc(c.epoch.closing, func() { _ = c.Conn.Close() }) })
+	return c.date()
+}
+
+// date is dateOf for a caller that closes a stalled connection itself, once it has answered.
+func (c *datedConn) date() (int64, error) {
 	if now := c.stalls.look(); c.epoch == c.stalls.current.Load() {
 		return now, nil
 	}
