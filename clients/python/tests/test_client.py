@@ -170,10 +170,30 @@ class ClientTest(unittest.TestCase):
         self.assertRaisesRegex(EbbError, "check/py/careless", bad.put, "checked/2", "1")
         self.assertEqual([(b["key"], b["at"]) for b in db.breaks("py", tag="careless")], [("checked/1", at)])
         db.unfreeze(next(db.checks())["writers"][0]["freeze"])
-        db.clear_check("py")
+        db.clear_check("py", until=None)
         self.assertEqual(list(db.breaks("py")), [])
         db.remove_check("py")
         self.assertEqual(list(db.checks()), [])
+
+    def test_clearing_a_check_ends_only_the_breaks_that_were_seen(self) -> None:
+        db = self.open()
+        db.add_check({"name": "seen", "spans": [{"prefix": "seen/"}], "require": "value > 0"})
+        self.addCleanup(db.remove_check, "seen")
+
+        def look_after_breaking(key: str) -> str:
+            at = db.put(key, "0")
+            while int(checked := next(db.checks())["checked"]) < int(at):
+                time.sleep(0.05)
+            return checked
+
+        stale, fresh = look_after_breaking("seen/1"), look_after_breaking("seen/2")
+        self.assertRaises(TypeError, db.clear_check, "seen")
+        with self.assertRaisesRegex(EbbError, "found more") as refused:
+            db.clear_check("seen", until=stale)
+        self.assertEqual(refused.exception.code, "conflict")
+        self.assertEqual([b["key"] for b in db.breaks("seen")], ["seen/1", "seen/2"])
+        db.clear_check("seen", until=fresh)
+        self.assertEqual(list(db.breaks("seen")), [])
 
     def test_lookup_follows_its_pages_in_the_order_of_the_index(self) -> None:
         db = self.open()

@@ -289,9 +289,15 @@ export class Ebb {
     return this.#list("/v1/breaks", { name, ...query });
   }
 
-  /** Forgets a check's breaks, which ends its alert. Its freezes stay. */
-  async clearCheck(name: string): Promise<void> {
-    await this.#change(post("/v1/checks/clear", { name }));
+  /**
+   * Forgets a check's breaks, which ends its alert. Its freezes stay.
+   *
+   * `until` is the check's `checked`, as you saw it. If it has found a later break, nothing is cleared, and the error's
+   * code is "conflict". `null` forgets all breaks, seen or not.
+   */
+  async clearCheck(name: string, until: string | null): Promise<void> {
+    if (until === undefined) throw new TypeError("clearCheck needs the check's `checked`, as you saw it");
+    await this.#change(post("/v1/checks/clear", until === null ? { name } : { name, until }));
   }
 
   removeCheck(name: string): Promise<void> {

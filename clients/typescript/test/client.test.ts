@@ -158,10 +158,31 @@ test("a check of sums lists the transactions that do not cancel", async (t) => {
     (await all(db.breaks("ts"))).map((b) => [b.tag, b.amount]),
     [["careless", "0.25"]],
   );
-  await db.clearCheck("ts");
+  await db.clearCheck("ts", null);
   assert.deepEqual(await all(db.breaks("ts")), []);
   await db.removeCheck("ts");
   assert.deepEqual(await all(db.checks()), []);
+});
+
+test("clearing a check ends only the breaks that were seen", async (t) => {
+  const db = open(t);
+  await db.addCheck({ name: "seen", spans: [{ prefix: "seen/" }], require: "value > 0" });
+  const lookAfterBreaking = async (key: string) => {
+    const at = BigInt(await db.put(key, "0"));
+    for (;;) {
+      const [check] = await all(db.checks());
+      if (check && BigInt(check.checked) >= at) return check.checked;
+      await new Promise((resolve) => setTimeout(resolve, 50));
+    }
+  };
+  const [stale, fresh] = [await lookAfterBreaking("seen/1"), await lookAfterBreaking("seen/2")];
+  // @ts-expect-error: a program in JavaScript can leave it out.
+  await assert.rejects(db.clearCheck("seen"), TypeError);
+  await assert.rejects(db.clearCheck("seen", stale), { code: "conflict", message: /found more/ });
+  assert.equal((await all(db.breaks("seen"))).length, 2);
+  await db.clearCheck("seen", fresh);
+  assert.deepEqual(await all(db.breaks("seen")), []);
+  await db.removeCheck("seen");
 });
 
 test("a lookup follows its pages in the order of the index", async (t) => {

@@ -234,9 +234,13 @@ class Ebb:
         """List what has broken a check since it was last cleared, oldest first."""
         return self._list("/v1/breaks", {"name": name, **query})
 
-    def clear_check(self, name: str) -> None:
-        """Forget a check's breaks, which ends its alert. Its freezes stay."""
-        self._change("/v1/checks/clear", {"name": name})
+    def clear_check(self, name: str, *, until: str | None) -> None:
+        """Forget a check's breaks, which ends its alert. Its freezes stay.
+
+        `until` is the check's "checked", as you saw it. If it has found a later break, nothing is cleared, and the
+        error's code is "conflict". None forgets all breaks, seen or not.
+        """
+        self._change("/v1/checks/clear", {"name": name} if until is None else {"name": name, "until": until})
 
     def remove_check(self, name: str) -> None:
         self._release("/v1/checks", name)
