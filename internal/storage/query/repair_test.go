@@ -237,7 +237,7 @@ func (l *ledger) checkPreview(plan *repair.Plan, p eager.Plan) error {
 
 // matches asks as of now, which the ranges of a real cluster would pick.
 func (l *ledger) matches(plan *repair.Plan, p eager.Plan) (bool, error) {
-	return (&repair.Env{Runtime: l.env.Runtime, Router: current{l}}).Matches(l.t.Context(), wire(p.Spans...), nil, plan.To, plan.Rule.Filter)
+	return (&repair.Env{Runtime: l.env.Runtime, Router: current{l}}).Matches(l.t.Context(), wire(p.Spans...), plan.Leave, plan.To, plan.Rule.Filter)
 }
 
 type current struct{ *ledger }
