@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -13,7 +14,7 @@ import (
 // Changes lists what a fix that has committed wrote, and what it left, in key order.
 //
 // The writes are read from its versions. The conflicts must be worked out again, from the history since its To, and from its
-// expressions, its draft or its backup. Once one of those is gone, the listing has only the writes, and ConflictsOnly says what is missing.
+// expressions, its draft or its backup. Once one of those is gone, the listing has the writes, and then ends in an error if the fix left anything.
 func (f Fixes) Changes(ctx context.Context, id uint64, opts FixChangeOptions) *Listing[FixChange] {
 	return &Listing[FixChange]{unpack: unpackList((*pb.PageResult).GetChanges, fixChangeOf), pages: func(yield func(*pb.PageResult, error) bool) {
 		job, err := f.committed(ctx, id)
@@ -65,6 +66,8 @@ type fixListing struct {
 	conflicts   []*pb.Change
 	next        []byte
 	more, begun bool
+	// gone is why the conflicts can no longer be worked out, if so.
+	gone error
 }
 
 func (l *fixListing) run(ctx context.Context) {
@@ -80,7 +83,9 @@ func (l *fixListing) run(ctx context.Context) {
 			}
 		}
 	}
-	l.merge(ctx, nil, nil)
+	if l.merge(ctx, nil, nil) && l.gone != nil {
+		l.yield(nil, fmt.Errorf("the fix's writes end here, and what it left cannot be listed: %w", l.gone))
+	}
 }
 
 // merge lists some writes, and the conflicts below a key, or all of them if that is nil. It reports whether to go on.
@@ -115,6 +120,7 @@ func (l *fixListing) readConflicts(ctx context.Context) bool {
 				l.yield(nil, err)
 				return false
 			}
+			l.gone = err
 			break
 		}
 		l.conflicts, l.next, l.more, l.begun = append(l.conflicts, page.Changes...), page.Resume, page.More, true

@@ -10,6 +10,9 @@
 
 **Options that lost.** Holding each transaction whose amount is put after the snapshot would leave every busy account, which is what `--additive` is for. Refusing every fix would fail `--yes` whenever a service first touched a damaged account during the run, though nobody had read the names.
 
-**Cost.** A saved preview can now be refused, and must then be made again. A writer is a tag and a user, and only the first 32 in order are followed.
+**Cost.** A saved preview can now be refused, and must then be made again. A writer is a tag and a user.
+
+**What the first fix missed.** It followed only the first 32 writers in order of name, and said nothing of the rest. An independent test had 40 pods put a balance, and a job that recomputed it was neither named nor refused.
+Keeping the latest 32 would have taken a dropped writer for a new one, and still left a preview incomplete. So up to 1,000 are named, and a revert with more is refused. `TestAdditiveRevertNamesEveryLaterWriter` has both cases.
 
 **Test.** `TestAdditiveRevertNamesEveryLaterWriter`.

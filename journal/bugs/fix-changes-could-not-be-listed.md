@@ -6,7 +6,7 @@
 
 **Cause.** The listing worked the fix out again. That needs its expressions, which an erasure removes, or its draft, which backups lack and which expires. It also showed what the fix should have written, and so [hid what it had written wrongly](fix-wrote-the-keys-that-it-left.md).
 
-**Fix.** The ranges list the versions that have the fix's tag and timestamp. Only conflicts are still worked out, and only if the record counts any. The client merges the two. If the conflicts can no longer be worked out, `--changes` gives the writes, and `--conflicts` says what is missing.
+**Fix.** The ranges list the versions that have the fix's tag and timestamp. Only conflicts are still worked out, and only if the record counts any. The client merges the two. If the conflicts can no longer be worked out, the listing gives the writes, and then ends in an error that says so. At first it ended quietly, and an independent test took it for whole.
 
 **An option that lost.** Storing the conflicts would keep them listable too. But they can be millions, and they quote keys and expressions that an erasure would then have to reach.
 

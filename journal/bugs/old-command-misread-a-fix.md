@@ -13,3 +13,5 @@
 **What it costs.** Nothing for newer clients. The old command's list of all jobs still shows a fix among the rewinds, since leaving it out would hide a change.
 
 **Test.** `TestClientWithoutFixesIsNotGivenOnesRecord`.
+
+**What the first fix missed.** An independent test gave that command a fix's saved preview, and `get --after-rewind` answered as if it were a rewind's. Such a preview is now refused too. `TestClientWithoutFixesIsNotGivenOnesPreview` shows it.

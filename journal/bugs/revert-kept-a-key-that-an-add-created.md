@@ -17,3 +17,5 @@
 | Store an add whose version does not exist | A replay of the chain gives 0 where the stored version says absent, so replicas could differ. It needs a new kind of write in every reader of chains. |
 
 **Tests.** `TestRevertDeletesAKeyThatItsAddCreated`. `TestRevertDeletesAKeyThatSeveralAddsMade` is expected to fail.
+
+**What the fix broke at first.** A key that a rewind had removed also passed for absent. An independent test reverted an add to one, and the deletion then kept the rewind's undo from bringing a payment back. Such a key now stays at 0.

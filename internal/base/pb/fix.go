@@ -32,10 +32,19 @@ func FixOfTag(tag string) uint64 {
 // Passes reports whether a page is not held up by a fence. Either may be nil.
 func (q *FixQuery) Passes(f *Fence) bool { return q.GetFenced() && f != nil && f.Job == q.Fix.GetJob() }
 
-// maxLaterWriters bounds those that are named.
-const maxLaterWriters = 32
+// maxLaterWriters bounds those that a person is asked to check.
+const maxLaterWriters = 1000
 
-// AddLaterWriter adds a writer's writes to a list, which it keeps in order. It leaves out the last of too many. It does not modify w.
+// CheckLaterWriters refuses a fix whose account cannot name them all.
+func (a *FixAccount) CheckLaterWriters() error {
+	if len(a.GetLaterWriters()) <= maxLaterWriters {
+		return nil
+	}
+	return Errorf(Code_REFUSED, "over %d tags and users have put the additive amounts since, which is too many to name; "+
+		"if one set an amount outright, the fix would subtract too much: fix fewer keys at a time", maxLaterWriters)
+}
+
+// AddLaterWriter adds a writer's writes to a list, which it keeps in order. It keeps one too many at most. It does not modify w.
 func AddLaterWriter(list []*LaterWriter, w *LaterWriter) []*LaterWriter {
 	i, found := slices.BinarySearchFunc(list, w, func(a, b *LaterWriter) int {
 		return cmp.Or(strings.Compare(a.Tag, b.Tag), strings.Compare(a.User, b.User))
@@ -45,7 +54,7 @@ func AddLaterWriter(list []*LaterWriter, w *LaterWriter) []*LaterWriter {
 		return list
 	}
 	list = slices.Insert(list, i, w.CloneVT())
-	return list[:min(len(list), maxLaterWriters)]
+	return list[:min(len(list), maxLaterWriters+1)]
 }
 
 // FormatLaterWriters shows in a message whose writes some are.

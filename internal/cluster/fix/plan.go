@@ -36,6 +36,9 @@ func (e *Env) Preview(ctx context.Context, s Spec, at int64, t *Tally) (_ *Plan,
 		err = pb.Errorf(pb.Code_CONFLICT, "%s", pb.AsError(err).Message)
 	}
 	plan.Account, plan.Exceptions = l.account(), sorted(l.exceptions)
+	if err == nil && s.Fix.Job == 0 {
+		err = plan.Account.CheckLaterWriters()
+	}
 	return plan, err
 }
 

@@ -83,10 +83,12 @@ func (s *Staging) Account() *pb.FixAccount {
 }
 
 // checkWriters refuses a saved preview once a writer that it did not name has put an additive amount. Only a person can tell
-// whether that writer set the amount outright.
+// whether that writer set the amount outright. It refuses any revert whose writers are too many to tell the new ones.
 func (s *Staging) checkWriters() error {
-	if !s.Saved || len(s.spec.Fix.GetRevert().GetAdditive()) == 0 {
+	if len(s.spec.Fix.GetRevert().GetAdditive()) == 0 {
 		return nil
+	} else if err := s.follower.account().CheckLaterWriters(); err != nil || !s.Saved {
+		return err
 	} else if unnamed := s.Account().LaterWriters; len(unnamed) > 0 {
 		return pb.Errorf(pb.Code_REFUSED, "since the preview, which did not name them, writes %s have put the additive amounts; "+
 			"if they set an amount outright, the fix would subtract too much: preview it again, and check them", pb.FormatLaterWriters(unnamed))

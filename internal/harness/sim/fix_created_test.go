@@ -25,6 +25,24 @@ func TestRevertDeletesAKeyThatItsAddCreated(t *testing.T) {
 			})
 			o.expect(job, 1, 0, map[string]string{"h7": "107"})
 		},
+		"unless a rewind had removed it": func(o *office) {
+			before := client.Timestamp(o.admin.now())
+			pay(o)
+			var slip client.Rewind
+			o.must("a rewind", func(ctx context.Context, c *client.Client) (err error) {
+				slip, err = c.Rewind(ctx, client.RewindPlan{Spans: []client.Span{client.Key([]byte("h7"))}, To: before, Token: "slip"})
+				return err
+			})
+			open(o)
+			plan := o.revertOf("bad")
+			plan.To = slip.At
+			job := o.fixCalmly(plan)
+			o.must("its undo", func(ctx context.Context, c *client.Client) error {
+				_, err := c.Rewind(ctx, client.RewindPlan{Undo: slip.ID, Token: "undo"})
+				return err
+			})
+			o.expect(job, 1, 0, map[string]string{"h7": "100"})
+		},
 		"unless another has added to it": func(o *office) {
 			open(o)
 			pay(o)

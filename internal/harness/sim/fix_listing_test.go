@@ -17,8 +17,15 @@ func TestFixListsItsWritesAfterAnErasure(t *testing.T) {
 		job := o.fixCalmly(o.raiseOfMemos())
 		o.erased = memos[0]
 		o.eventually("the erasure", o.erase)
-		if listed := o.listInPages(job.ID); len(listed) != len(memos)-2 || string(listed[0].Key) != memos[1] {
-			o.fail("fix", "it lists %s", describeChanges(listed))
+		var listed []client.FixChange
+		var end error
+		for change, err := range o.admin.client.Fixes().Changes(context.Background(), job.ID, client.FixChangeOptions{}).All() {
+			if end = err; err == nil {
+				listed = append(listed, change)
+			}
+		}
+		if len(listed) != len(memos)-2 || string(listed[0].Key) != memos[1] || !errors.Is(end, client.ErrRefused) {
+			o.fail("fix", "it lists %s, and ends in %v", describeChanges(listed), end)
 		}
 		_, err := o.admin.client.Fixes().Changes(context.Background(), job.ID, client.FixChangeOptions{ConflictsOnly: true}).Collect()
 		if !errors.Is(err, client.ErrRefused) {

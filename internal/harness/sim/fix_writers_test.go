@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -50,6 +51,27 @@ func TestAdditiveRevertNamesEveryLaterWriter(t *testing.T) {
 			plan := o.previewAdditive()
 			put(o, "recompute", "100")
 			refused(o, o.awaitFix(o.startFix(plan).ID))
+		},
+		"among many others": func(o *office) {
+			plan := o.previewAdditive()
+			for pod := range 40 {
+				put(o, fmt.Sprint("pod-", pod), "150")
+			}
+			put(o, "recompute", "100")
+			refused(o, o.awaitFix(o.startFix(plan).ID))
+		},
+		"too many to name refuse any": func(o *office) {
+			plan := o.previewAdditive()
+			for pod := range 1000 {
+				put(o, fmt.Sprint("pod-", pod), "150")
+			}
+			plan.Preview, plan.At = "", 0
+			if _, err := o.admin.client.Fixes().Preview(context.Background(), plan); !errors.Is(err, client.ErrRefused) {
+				o.fail("fix", "the preview ended in %v", err)
+			}
+			if job := o.awaitFix(o.startFix(plan).ID); job.Phase != client.Failed || !strings.Contains(job.Detail, "too many to name") {
+				o.fail("fix", "the fix ended as %v: %s", job.Phase, job.Detail)
+			}
 		},
 		"even inside the fence": func(o *office) {
 			refused(o, o.whileFixFences(o.previewAdditive(), 400*time.Millisecond, func() { put(o, "recompute", "100") }))

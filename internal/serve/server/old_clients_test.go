@@ -38,3 +38,16 @@ func TestClientWithoutFixesIsNotGivenOnesRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestClientWithoutFixesIsNotGivenOnesPreview(t *testing.T) {
+	for _, fix := range []*pb.Fix{nil, {}} {
+		node := func(_ *pb.Request, done func(*pb.Response)) {
+			done(&pb.Response{Result: &pb.Response_SavedPreview{SavedPreview: &pb.SavedPreview{Plan: &pb.StartRewind{Fix: fix}}}})
+		}
+		withoutFixes(node)(&pb.Request{Op: &pb.Request_GetPreview{GetPreview: new(pb.GetPreview)}}, func(resp *pb.Response) {
+			if refused := fix != nil; (resp.Error != nil) != refused || (resp.GetSavedPreview() == nil) != refused {
+				t.Errorf("for the fix %v it got %v", fix, resp)
+			}
+		})
+	}
+}

@@ -131,8 +131,13 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 }
 
 // createdByAdd reports whether the key was absent at the fix's time, and has had one add since. A reading that begins later finds the same.
+// A key that a rewind had removed does not count, since a deletion would keep that rewind's undo from bringing its adds back.
 func (r *reverter) createdByAdd(c *mvcc.Cursor, base pastWrite) bool {
-	return len(r.past) == 1 && r.past[0].Kind == chain.Add && base.Kind == chain.Absent && c.Before(beneathOwn(r.query.Fix, c)).At <= r.query.To
+	if len(r.past) != 1 || r.past[0].Kind != chain.Add || base.Kind != chain.Absent {
+		return false
+	}
+	below := c.Before(beneathOwn(r.query.Fix, c))
+	return below.At <= r.query.To && c.Load(below).RewoundTo == 0
 }
 
 // read fills past, and returns what lies beneath it. It leaves out the fix's own write.
