@@ -15,11 +15,13 @@
 | Refuse every start until an operator confirms | Repairs are what an operator needs just then: the manual says to take back cut transactions. |
 | **Refuse every start whose token may have been sent before** | Chosen. |
 
-**Fix.** A recovery writes a record for each committed job whose own record it has lost. While there is one, or while a recovery of the meta range is still looking for them, a token that is not on record is refused with an unknown outcome. `ebb ranges confirm resends` deletes those records.
+**Fix.** A recovery of the meta range writes one record. While that is there, a token that is not on record is refused with an unknown outcome. `ebb ranges confirm resends` deletes it.
+
+My first fix refused only if the recovery had found a commit with no record. An independent test then resent a rewind that had changed nothing. No range had logged it, so the recovery found nothing, and its second run discarded a later write. The rule that asks nothing of what was found is also shorter.
 
 The Go client, and so the command, now makes up its token from the start's first ticket. A node that sees a token with its own ticket knows that it has been sent with no other, and lets it pass. That needs no new field, so nodes of 0.6.0 take it as any token.
 I first thought that this was enough. But the survivor may have a ticket and not the job that used it up, so a recovery now voids all tickets.
 
-**Cost.** After such a recovery, repairs from the console, Python, TypeScript and Go clients of 0.6.0 wait for the confirmation too. A start with a caller's token makes two more small reads of the meta range. A recovery that 0.6.0 ran left no such records.
+**Cost.** After every recovery of the meta range, repairs from the console, Python, TypeScript and Go clients of 0.6.0 wait for the confirmation too. The Go client tries again until its timeout before it reports the refusal. A recovery that 0.6.0 ran left no such record.
 
-**Tests.** `TestRepairWhoseTokenARecoveryLostDoesNotRunAgain` and `TestStartThatIsRetriedThroughARecoveryRunsOnce`.
+**Tests.** `TestRepairWhoseTokenARecoveryLostDoesNotRunAgain`, `TestRewindThatChangedNothingDoesNotRunAgainAfterARecovery` and `TestStartThatIsRetriedThroughARecoveryRunsOnce`.

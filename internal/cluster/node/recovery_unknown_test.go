@@ -46,6 +46,26 @@ func TestRepairWhoseTokenARecoveryLostDoesNotRunAgain(t *testing.T) {
 	})
 }
 
+// No range logs such a rewind, so the recovery finds no trace of it.
+func TestRewindThatChangedNothingDoesNotRunAgainAfterARecovery(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, _, _ := l.atRest()
+		key := l.soundRanges(c, []uint32{1, 2, 3, 4, 5})[0]
+		plan := client.RewindPlan{Spans: []client.Span{client.Key([]byte(key))}, To: l.put(c, key, "good"), Token: "lost"}
+		lost := l.starveMeta()
+		l.rewind(c, plan)
+		l.driver.Sleep(time.Second)
+		l.put(c, key, "later")
+		l.stop(l.machinesOf(lost)...)
+		l.network.Divert = nil
+		l.recover(c, client.RecoverOptions{Lost: lost, AllowEmpty: true})
+
+		_, err := c.Rewind(ctx, plan)
+		l.refused(err, client.ErrUnknownOutcome)
+		l.expect(c, key, "later")
+	})
+}
+
 // The sender's own retry outlasts the recovery, with the ticket that the meta range's survivor still has.
 func TestStartThatIsRetriedThroughARecoveryRunsOnce(t *testing.T) {
 	inLab(t, func(l *lab) {

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -28,7 +27,8 @@ func (s *Service) Confirm(ctx context.Context, call *pb.Call, c *pb.ConfirmRecov
 			backup.ConfirmDestinations(tx, c.Urls)
 		}
 		if c.Resends {
-			if err := cmp.Or(tx.ConfirmResends(), rewind.ConfirmResends(tx)); err != nil {
+			rewind.ConfirmResends(tx)
+			if err := tx.ConfirmResends(); err != nil {
 				return err
 			}
 		}

@@ -68,6 +68,7 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 	for _, ticket := range b.List(ticketPrefix) { // it may have been used since
 		b.Tx.Delete(ticket.Key)
 	}
+	b.Tx.Put(lostTokensKey, nil)
 	b.Tx.Put(lastIDKey, encodeID(last+skippedIDs))
 	return nil
 }
@@ -94,9 +95,6 @@ func settle(tx *meta.Tx, job *pb.Job, commit *pb.RewindCommit, r *pb.Recovery) {
 	if commit != nil {
 		job.Phase, job.Detail, job.At, job.Attempt, job.Requested = pb.Job_DONE, "", commit.At, commit.Attempt, min(job.Requested, commit.At)
 		r.FoundRewinds = append(r.FoundRewinds, job.Id)
-		if job.SpanCount == 0 {
-			tx.Put(keyOf(lostTokenPrefix, job.Id), nil)
-		}
 	} else {
 		job.Phase, job.Detail = pb.Job_CANCELLED, "the meta range was recovered before this rewind reached any range"
 		r.CancelledRewinds = append(r.CancelledRewinds, job.Id)

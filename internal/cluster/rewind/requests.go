@@ -148,7 +148,7 @@ func (j *Jobs) start(ctx context.Context, user string, req *pb.StartRewind) (*pb
 	defer matching.Wait()
 	number := numbering{Jobs: j}
 	err = j.cfg.Meta.Update(ctx, func(tx *meta.Tx) error {
-		if err := tx.Prefetch(tokenKey, keyOf(ticketPrefix, req.Ticket), lastIDKey); err != nil {
+		if err := tx.Prefetch(tokenKey, keyOf(ticketPrefix, req.Ticket), lastIDKey, lostTokensKey); err != nil {
 			return err
 		}
 		token, err := tx.Get(tokenKey)
