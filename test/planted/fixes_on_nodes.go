@@ -16,7 +16,7 @@ func init() {
 			{"kv/replica.stagePiece", "p.Bounds != nil &&", "false &&"},
 		}},
 		{name: "fix: a key that an add created stays", unit: "TestRevertDeletesAKeyThatItsAddCreated", unitIn: "harness/sim", edits: []edit{
-			{"storage/query.createdByAdd", "len(r.past) == 1", "false"},
+			{"storage/query.createdByAdd", "len(r.past) != 1", "true"},
 		}},
 		{name: "fix: a span delete that was rewound keeps a restore out", unit: "TestLiveRestoreKeepsOnlyTheSpanDeletesThatStand", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.standingSpans", "; r.Off {", "; false {"},
