@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 as it was when it was written, and may use older names. [The manual](../docs/README.md) describes the product as it is.
 
 [bugs](bugs) has a file for each bug: how it was found, how it showed, its cause, its fix and its test. The title of one that is not fixed ends in "(open)". Where what is left has been shown to be undetectable, it ends in "(the rest is assumed)", and [the promises](../docs/promises.md#what-no-node-can-detect) state that.
-[cost-of-the-fixes](cost-of-the-fixes.md) has what the fixes after 0.4.0 cost in speed, availability and formats.
+[cost-of-the-fixes](cost-of-the-fixes.md) has what the fixes after 0.4.0 cost in speed, availability and formats, and [cost-of-0.7.0](cost-of-0.7.0.md) what those after 0.6.0 did.
 
 Older entries use these words, which the code [has since dropped](names.md).
 
@@ -26,6 +26,11 @@ Older entries use these words, which the code [has since dropped](names.md).
 
 ## Rewinds and repairs
 
+- [adds-say-what-they-reverse](adds-say-what-they-reverse.md): Why no add is taken back twice, and what became of the rule over the jobs' records.
+- [rules-of-counters-in-the-ranges](rules-of-counters-in-the-ranges.md): Why ranges log the declaration, which other settings an old disk could forget, and how a recovery holds counters.
+- [safe-advice](safe-advice.md): An offer chooses only the known damage, and a claim about loss comes from a count.
+- [order-of-a-draft](order-of-a-draft.md): Why a commit holds back later writers, runs silent functions again, and sometimes refuses.
+- [results-of-expressions](results-of-expressions.md): Where time zones come from, and when an index is built again.
 - [fixes-on-the-nodes](fixes-on-the-nodes.md): A fix is planned where the data is. Its first commit, in separate transactions, and what that one's guards missed.
 - [checks](checks.md): Judging changes where they are stored, a fingerprint in place of a feed, and a record that holds only counts.
 - [secondary-indexes](secondary-indexes.md): Postings that know nothing of rewinds, stale ones, being exactly a scan, and values in the manifest.
@@ -85,6 +90,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 - [http-api](http-api.md): What the HTTP API's handlers call, its library, and its cost.
 - [http-on-the-poller](http-on-the-poller.md): Serving gets and transactions without `net/http`, dated keys, and how thin clients find leaders.
 - [transaction-functions](transaction-functions.md): One snapshot without the right to history, and a key that outlasts conflicts.
+- [one-rule-for-transaction-functions](one-rule-for-transaction-functions.md): Confirm all reads once, with conditions that never hold again, and queue at busy keys.
 - [receipt-keys](receipt-keys.md): Finding a caller's idempotency key whatever the transaction writes.
 - [idempotency-keys](idempotency-keys.md): Where receipts are stored, and what a resent write is told.
 - [change-feed](change-feed.md): Why the feed polls windows of time, and what it costs writes.

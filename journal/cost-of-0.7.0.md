@@ -1,0 +1,31 @@
+# What the fixes after 0.6.0 cost
+
+Each bug's own file has its cost in full. The times here are from one or two runs on a crowded machine, unless they say otherwise, so they show only large changes.
+
+## Speed
+
+| Change | Cost |
+|---|---|
+| Transaction functions [confirm all their reads](one-rule-for-transaction-functions.md) | One more round trip for a function that makes several reads and no write, and up to two for one that raises. One that reads an absent key commits outside the groups of small transactions. |
+| They queue at a busy key | Twelve Python processes at one key made 22% fewer calls. The slowest took 0.11 s, and not 3.9. |
+| A revert looks for each field first | The preview of 300,000 rows takes about 0.1 s longer, and twice as long with a second field that only one row has. |
+| `fix --set --no-preview` judges its rows first | 1.9 to 3.4 s for 300,000 rows, against 1.9 to 2.4. |
+| A fix's changes come from its versions | A gain: 1.2 s for 300,000, against 3.5 or more. One with conflicts is read twice. |
+| An undo heeds later jobs | One more read of the meta range, inside its fence. |
+| Ranges log [the rules of counters](rules-of-counters-in-the-ranges.md) | A declaration over 3,000 ranges took 0.25 to 0.33 s, against 0.16 to 0.24. |
+| A pipe's keys are checked before they are written | A large unsorted pipe imports 7% to 18% slower, and needs a temporary file. |
+| An estimate counts rare tags | It reads a large range's index of changes twice. |
+| A gateway confirms the user of its own pages | One round trip for each. |
+| Time zones come with the program | 0.4 MB. Expressions with a zone are eight times as fast. |
+
+## Availability
+
+- After a whole restore, or a recovery that may have lost draws, declared counters refuse draws until an administrator acts, even if nothing was lost.
+- After a recovery of the meta range, checks freeze nobody and keyed repairs are refused until an operator confirms each.
+- A purge waits for the snapshots that were taken before their sender's scrub ended.
+- Indexes that compute something are built again after the upgrade.
+- Until cluster version 7, some undos wait, and some new fixes and checks are refused. Drafts from the new clients are refused.
+
+## Formats and protocols
+
+Cluster version 7 and disk format 5. `internal/base/pb/gates.go` lists each new field, request and record, with what a node of 0.6.0 would get wrong. A fix's add takes 10 more bytes for each key, and a drafted transaction 18. A check's record can reach 200 KB.
