@@ -48,3 +48,50 @@ func TestUndoDoesNotReverseARestoreThatFoundTheKeysRight(t *testing.T) {
 		s.run("ebb undo 2 --yes >/dev/null; ebb undo 1 --yes >/dev/null; ebb get a").prints("bad\n")
 	}
 }
+
+// twiceRewound has rewind 1 take back a payment, and rewind 2 its invoice too. It returns the time that rewind 2 went back to.
+func twiceRewound(t *testing.T) (s *shell, beforeBoth string) {
+	s, _ = startCluster(t, "p")
+	s.run("ebb put owed 0")
+	beforeBoth = s.now()
+	s.run("ebb txn put invoice 50 add owed 50; ebb put z 1")
+	between := s.now()
+	s.run("ebb txn put payment 50 add owed -50")
+	s.run("ebb rewind --all --to %s --yes; ebb rewind --all --to %s --yes", between, beforeBoth)
+	return s, beforeBoth
+}
+
+func TestAnUndoThatALaterRewindHeldBackLiftsNoRuling(t *testing.T) {
+	t.Parallel()
+	for spans, left := range map[string]string{"--all": "owed", "--key invoice --key owed": "owed z"} {
+		s, beforeBoth := twiceRewound(t)
+		s.run("ebb rewind %s --to %s --yes; ebb undo 2 --yes; ebb undo 3 --yes; ebb undo 1 --yes", spans, beforeBoth)
+		s.run("ebb scan --all --json").has("key", left)
+		s.run("ebb undo 2 --yes; ebb undo 1 --yes")
+		s.run("ebb scan --all --json").has("key", "invoice owed payment z").has("value", "50 0 50 1")
+	}
+}
+
+func TestAnUndoThatPutBackNothingLiftsNoRuling(t *testing.T) {
+	t.Parallel()
+	s, _ := twiceRewound(t)
+	s.run("ebb txn put invoice void put z 2; ebb undo 2 --yes; ebb undo 1 --yes")
+	s.run("ebb scan --all --json").has("value", "void 0 2")
+}
+
+func TestAnUndoThatOnlySomeWritesHeldBackLiftsItsRuling(t *testing.T) {
+	t.Parallel()
+	s, _ := twiceRewound(t)
+	s.run("ebb put z 2; ebb undo 2 --yes; ebb undo 1 --yes")
+	s.run("ebb scan --all --json").has("value", "50 0 50 2")
+}
+
+func TestAPlainRewindPastAnUndoRevivesTheRulingInItsKeys(t *testing.T) {
+	t.Parallel()
+	for spans, left := range map[string]string{"--all": "owed", "--key z": "invoice owed payment"} {
+		s, _ := twiceRewound(t)
+		clean := s.now()
+		s.run("ebb undo 2 --yes; ebb rewind %s --to %s --yes; ebb undo 1 --yes", spans, clean)
+		s.run("ebb scan --all --json").has("key", left)
+	}
+}

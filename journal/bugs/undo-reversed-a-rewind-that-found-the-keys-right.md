@@ -17,7 +17,7 @@ A rewind by tag that found the bad writes off already was reversed too. So was a
 
 Two of the three may leave nothing in the key, so the planner reads them from the jobs' records (`repair/rulings.go`) and sends them with its questions (`chain/rulings.go`). It reads the records again inside the fence.
 The outcome is ordinary exceptions, so markers mean what they did and no stored read changes. The account says whether an undo heeded any, so that the listing of an older undo is still what it did.
-An undo of the later job lifts its ruling, and a redo brings that back, even if the job itself is the earlier one. `ebb restore` used to start no job if it found nothing to write, and now records one.
+An undo of the later job [as a rule](undo-that-fell-short-lifted-a-ruling.md) lifts its ruling, and a redo brings that back, even if the job itself is the earlier one. `ebb restore` used to start no job if it found nothing to write, and now records one.
 
 **Not chosen.**
 

@@ -3207,8 +3207,10 @@ type Ruling struct {
 	To     int64   `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`
 	Filter *Filter `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
 	// A restore wants the keys as they are, but for any writes after until.
-	Restore       bool  `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
-	Until         int64 `protobuf:"varint,8,opt,name=until,proto3" json:"until,omitempty"`
+	Restore bool  `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
+	Until   int64 `protobuf:"varint,8,opt,name=until,proto3" json:"until,omitempty"`
+	// If set, the job has been undone, and rules only in the keys that the plain rewind with this commit took back to before that.
+	RevivedAt     int64 `protobuf:"varint,3800,opt,name=revived_at,json=revivedAt,proto3" json:"revived_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3295,6 +3297,13 @@ func (x *Ruling) GetRestore() bool {
 func (x *Ruling) GetUntil() int64 {
 	if x != nil {
 		return x.Until
+	}
+	return 0
+}
+
+func (x *Ruling) GetRevivedAt() int64 {
+	if x != nil {
+		return x.RevivedAt
 	}
 	return 0
 }
@@ -5134,7 +5143,7 @@ const file_data_proto_rawDesc = "" +
 	"\x13span_deletes_before\x18\xdc\x05 \x01(\x03R\x11spanDeletesBefore\x12\x1b\n" +
 	"\babridged\x18\xdd\x05 \x01(\bR\babridged\x12)\n" +
 	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulings\x12\x13\n" +
-	"\x04ties\x18\x81\x19 \x01(\bR\x04tiesJ\x06\b\xc5\x02\x10\xc6\x02\"\xca\x01\n" +
+	"\x04ties\x18\x81\x19 \x01(\bR\x04tiesJ\x06\b\xc5\x02\x10\xc6\x02\"\xea\x01\n" +
 	"\x06Ruling\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +
@@ -5143,7 +5152,9 @@ const file_data_proto_rawDesc = "" +
 	"\x02to\x18\x05 \x01(\x03R\x02to\x12&\n" +
 	"\x06filter\x18\x06 \x01(\v2\x0e.ebb.v1.FilterR\x06filter\x12\x18\n" +
 	"\arestore\x18\a \x01(\bR\arestore\x12\x14\n" +
-	"\x05until\x18\b \x01(\x03R\x05until\";\n" +
+	"\x05until\x18\b \x01(\x03R\x05until\x12\x1e\n" +
+	"\n" +
+	"revived_at\x18\xd8\x1d \x01(\x03R\trevivedAt\";\n" +
 	"\aUndated\x12\x1a\n" +
 	"\bswitched\x18\x01 \x03(\x03R\bswitched\x12\x14\n" +
 	"\x05chain\x18\x02 \x01(\fR\x05chain\"\x85\x03\n" +

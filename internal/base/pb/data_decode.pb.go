@@ -823,6 +823,8 @@ func (m *Ruling) decode(data []byte, borrow bool) error {
 			m.Restore = d.varint() != 0
 		case 8:
 			m.Until = int64(d.varint())
+		case 3800:
+			m.RevivedAt = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

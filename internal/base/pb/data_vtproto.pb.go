@@ -912,6 +912,7 @@ func (m *Ruling) CloneVT() *Ruling {
 	r.Filter = m.Filter.CloneVT()
 	r.Restore = m.Restore
 	r.Until = m.Until
+	r.RevivedAt = m.RevivedAt
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -4244,6 +4245,15 @@ func (m *Ruling) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RevivedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevivedAt))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Until != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Until))
 		i--
@@ -6960,6 +6970,9 @@ func (m *Ruling) SizeVT() (n int) {
 	}
 	if m.Until != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Until))
+	}
+	if m.RevivedAt != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.RevivedAt))
 	}
 	n += len(m.unknownFields)
 	return n

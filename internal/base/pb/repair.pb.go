@@ -169,7 +169,9 @@ type Account struct {
 	// It is 0 below cluster version 3.
 	Unchecked uint64 `protobuf:"varint,13,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	// The plan heeded rulings and ties, and so must a listing of it. One that was made below cluster version 7 did not.
-	Ruled         bool `protobuf:"varint,3200,opt,name=ruled,proto3" json:"ruled,omitempty"`
+	Ruled bool `protobuf:"varint,3200,opt,name=ruled,proto3" json:"ruled,omitempty"`
+	// An undo has kept something because of another job, and so does not lift the ruling of its own. It is set only with ruled.
+	Overruled     bool `protobuf:"varint,3800,opt,name=overruled,proto3" json:"overruled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,13 @@ func (x *Account) GetUnchecked() uint64 {
 func (x *Account) GetRuled() bool {
 	if x != nil {
 		return x.Ruled
+	}
+	return false
+}
+
+func (x *Account) GetOverruled() bool {
+	if x != nil {
+		return x.Overruled
 	}
 	return false
 }
@@ -1854,7 +1863,7 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"\frepair.proto\x12\x06ebb.v1\x1a\x0ecounters.proto\x1a\n" +
 	"data.proto\x1a\ffilter.proto\x1a\tfix.proto\x1a\vquery.proto\x1a\n" +
-	"rule.proto\x1a\x12transactions.proto\"\xfc\x03\n" +
+	"rule.proto\x1a\x12transactions.proto\"\x9b\x04\n" +
 	"\aAccount\x12\x16\n" +
 	"\x06undone\x18\x01 \x01(\x04R\x06undone\x12\x12\n" +
 	"\x04kept\x18\x02 \x01(\x04R\x04kept\x12\x10\n" +
@@ -1872,7 +1881,8 @@ const file_repair_proto_rawDesc = "" +
 	"\vlast_chosen\x18\f \x01(\x03R\n" +
 	"lastChosen\x12\x1c\n" +
 	"\tunchecked\x18\r \x01(\x04R\tunchecked\x12\x15\n" +
-	"\x05ruled\x18\x80\x19 \x01(\bR\x05ruled\"\xe5\x05\n" +
+	"\x05ruled\x18\x80\x19 \x01(\bR\x05ruled\x12\x1d\n" +
+	"\toverruled\x18\xd8\x1d \x01(\bR\toverruled\"\xe5\x05\n" +
 	"\rPreviewRewind\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\"\n" +
 	"\x05leave\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05leave\x12\x0e\n" +

@@ -39,6 +39,8 @@ func (m *Account) decode(data []byte, borrow bool) error {
 			m.Unchecked = d.varint()
 		case 3200:
 			m.Ruled = d.varint() != 0
+		case 3800:
+			m.Overruled = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -33,6 +33,7 @@ func (m *Account) CloneVT() *Account {
 	r.LastChosen = m.LastChosen
 	r.Unchecked = m.Unchecked
 	r.Ruled = m.Ruled
+	r.Overruled = m.Overruled
 	if rhs := m.OutsidePrefixes; rhs != nil {
 		tmpContainer := make([]*PrefixCount, len(rhs))
 		for k, v := range rhs {
@@ -671,6 +672,20 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Overruled {
+		i--
+		if m.Overruled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Ruled {
 		i--
@@ -2353,6 +2368,9 @@ func (m *Account) SizeVT() (n int) {
 		}
 	}
 	if m.Ruled {
+		n += 4
+	}
+	if m.Overruled {
 		n += 4
 	}
 	n += len(m.unknownFields)

@@ -145,6 +145,7 @@ func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 	l.put = l.put || w.Kind != chain.Add || w.Overruled()
 	if w.Overruled() {
 		p.link(root, n, p.prefixOf(l))
+		p.rulings.overruled = true
 	}
 	if w.Kind != chain.Add && w.Role != chain.StaysOff && w.Role != chain.Goes && isNew {
 		from := l.sinceOn

@@ -11,9 +11,7 @@ import (
 
 // An undo reverses no later rewind or restore, even one that found the keys right already and so left nothing in them.
 // Its planner therefore reads the jobs' records, and tells the ranges what each of those has asked for (chain.Heed).
-//
-// A line is a job, its undos, the undos of those, and so on. The job is in force if the last of them to commit is an even number
-// of undos away from it. It has a ruling if that last one committed after the job that is being undone, and is of another line.
+// A job has a ruling if it was put in force after the one that is being undone, still is, and is of another line: see rulers.
 
 // Records gives a plan the records of the rewinds and fixes.
 type Records interface {
@@ -32,8 +30,10 @@ type rulings struct {
 	heeded bool
 	// ruledAt is the timestamp of that Advance.
 	ruledAt int64
-	// made has the ruling of each job that has been looked at, or nil if it has none.
-	made map[uint64]*pb.Ruling
+	// made has the ruling of each job that has been looked at, or nil if it has none, by its id and Ruling.RevivedAt.
+	made map[[2]uint64]*pb.Ruling
+	// overruled says that the plan has read a write which another job holds as it is. Plan.mu guards it.
+	overruled bool
 }
 
 // undoneFix returns the id of the fix that a spec undoes, or 0. Its To must also be just before that fix's commit.
@@ -107,7 +107,7 @@ func (r *rulings) confirm(ctx context.Context, p *Plan, at int64) (err error) {
 // has a switch in each key that it rules on, and the next reading finds that.
 func (r *rulings) differ(p *Plan, others []*pb.Ruling) bool {
 	changed := slices.DeleteFunc(slices.Concat(r.inForce, others), func(x *pb.Ruling) bool {
-		return slices.Contains(r.inForce, x) && slices.Contains(others, x) || !x.Restore && x.Filter == nil && (x.At == 0 || x.At > r.ruledAt)
+		return slices.Contains(r.inForce, x) && slices.Contains(others, x) || !x.Restore && x.Filter == nil && x.RevivedAt == 0 && (x.At == 0 || x.At > r.ruledAt)
 	})
 	if len(changed) == 0 {
 		return false
@@ -122,61 +122,44 @@ func (r *rulings) differ(p *Plan, others []*pb.Ruling) bool {
 func (r *rulings) asOf(ctx context.Context, p *Plan, at int64, next *pb.Job) (found []*pb.Ruling, _ error) {
 	undone := p.To + 1
 	var later []*pb.Job
-	// The lines that have been seen to, by their first jobs, begin with the undo's own.
-	seen := map[*pb.Job]bool{}
+	// own has the first job of the undo's own line.
+	own := map[*pb.Job]bool{}
 	for _, job := range r.records {
 		switch {
 		case job.At == undone && (p.Rule.Undoes != 0 || job.Id == p.undoneFix()):
 			first, _ := r.firstOfLine(job)
-			seen[first] = true
+			own[first] = true
 		case undone < job.At && job.At <= at:
 			later = append(later, job)
 		}
 	}
-	if len(seen) == 0 && p.Rule.Undoes == 0 { // it only chooses a fix's tag
+	if len(own) == 0 && p.Rule.Undoes == 0 { // it only chooses a fix's tag
 		return nil, nil
 	}
 	if slices.SortStableFunc(later, func(a, b *pb.Job) int { return cmp.Compare(a.At, b.At) }); next != nil {
 		later = append(later, next)
 	}
-	for _, job := range slices.Backward(later) {
-		first, inForce := r.firstOfLine(job)
-		if !seen[first] && inForce {
-			ruling, err := r.of(ctx, p, first)
-			if err != nil {
-				return nil, err
-			} else if ruling != nil {
-				found = append(found, ruling)
-			}
+	for _, s := range r.rulers(later, own) {
+		if ruling, err := r.of(ctx, p, s); err != nil {
+			return nil, err
+		} else if ruling != nil {
+			found = append(found, ruling)
 		}
-		seen[first] = true
 	}
-	slices.Reverse(found)
 	return found, nil
 }
 
-// firstOfLine also reports whether a job leaves that one in force.
-func (r *rulings) firstOfLine(job *pb.Job) (first *pb.Job, inForce bool) {
-	for inForce = true; job.Undoes != 0; inForce = !inForce {
-		i, found := slices.BinarySearchFunc(r.records, job.Undoes, func(job *pb.Job, id uint64) int { return cmp.Compare(job.Id, id) })
-		if !found {
-			return job, false
-		}
-		job = r.records[i]
-	}
-	return job, inForce
-}
-
-// of returns the ruling of the first job of a line, or nil if it can have nothing against the undo.
-func (r *rulings) of(ctx context.Context, p *Plan, job *pb.Job) (*pb.Ruling, error) {
+// of returns a job's ruling, or nil if it can have nothing against the undo.
+func (r *rulings) of(ctx context.Context, p *Plan, x ruler) (*pb.Ruling, error) {
+	job, name := x.job, [2]uint64{x.job.Id, uint64(x.by.GetAt())}
 	restore, lost := job.Fix.GetRestore(), job.SpanCount == 0
 	// A rewind that goes back to after the undone job, or that is of disk format 1 and so counts as a write, has none.
 	if restore == nil && (job.Fix != nil || job.To > p.To || p.Rule.Undoes == 0 || job.Rule == nil && !lost) {
 		return nil, nil
-	} else if made, known := r.made[job.Id]; known {
+	} else if made, known := r.made[name]; known {
 		return made, nil
 	}
-	ruling := &pb.Ruling{Job: job.Id, At: job.At, User: job.User, Spans: p.Spans, To: job.To, Restore: restore != nil, Until: restore.GetUntil()}
+	ruling := &pb.Ruling{Job: job.Id, At: job.At, User: job.User, Spans: p.Spans, To: job.To, Restore: restore != nil, Until: restore.GetUntil(), RevivedAt: x.by.GetAt()}
 	if !lost { // one whose record a recovery has lost passes for a plain rewind of all keys
 		spans, err := p.env.Records.Spans(ctx, job)
 		if err != nil {
@@ -197,10 +180,10 @@ func (r *rulings) of(ctx context.Context, p *Plan, job *pb.Job) (*pb.Ruling, err
 		}
 	}
 	if r.made == nil {
-		r.made = map[uint64]*pb.Ruling{}
+		r.made = map[[2]uint64]*pb.Ruling{}
 	}
-	if job.At != 0 {
-		r.made[job.Id] = ruling
+	if job.At != 0 && (x.by == nil || x.by.At != 0) {
+		r.made[name] = ruling
 	}
 	return ruling, nil
 }
@@ -209,7 +192,7 @@ func (r *rulings) of(ctx context.Context, p *Plan, job *pb.Job) (*pb.Ruling, err
 func (r *rulings) within(span *pb.Span) (some []*pb.Ruling) {
 	for _, x := range r.inForce {
 		if spans := keys.Overlapping(x.Spans, span); len(spans) > 0 {
-			some = append(some, &pb.Ruling{Job: x.Job, At: x.At, User: x.User, Spans: spans, To: x.To, Filter: x.Filter, Restore: x.Restore, Until: x.Until})
+			some = append(some, &pb.Ruling{Job: x.Job, At: x.At, User: x.User, Spans: spans, To: x.To, Filter: x.Filter, Restore: x.Restore, Until: x.Until, RevivedAt: x.RevivedAt})
 		}
 	}
 	return some

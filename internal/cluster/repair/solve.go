@@ -50,6 +50,7 @@ func (p *Plan) Solve(ctx context.Context) error {
 	p.account.Holding = p.prefixes.top(holding)
 	p.replayAll()
 	p.countTransactions()
+	p.account.Overruled = p.rulings.overruled && p.rulings.heeded && p.rulings.apply(p)
 	if err := p.countOutside(ctx); err != nil {
 		return err
 	}

@@ -106,7 +106,9 @@ type Job struct {
 	// off and on are the writes that it switches.
 	off, on set
 	// rivals are the rewinds that an undo must not reverse.
-	rivals []*Job
+	rivals []rival
+	// overruled says that an undo has found a write which another job holds as it is.
+	overruled bool
 }
 
 // Preview works out a rewind that would commit next, and changes nothing. Beside a refusal it

@@ -129,8 +129,9 @@ func (h *history) checkUndo(j *Job) error {
 		}
 	}
 	// It changes no key that a later rewind took to before its victim, if nobody has undone that. Nor does it bring back what one chose.
+	// An undo that switched nothing and kept something has undone nothing.
 	for _, later := range h.jobs {
-		if later.At <= victim.At || later.Undoes != nil || slices.ContainsFunc(h.jobs, func(u *Job) bool { return u.Undoes == later }) {
+		if later.At <= victim.At || later.Undoes != nil || slices.ContainsFunc(h.jobs, func(u *Job) bool { return u.Undoes == later && (len(u.on)+len(u.off) > 0 || len(u.Kept) == 0) }) {
 			continue
 		}
 		for _, c := range j.Changes {

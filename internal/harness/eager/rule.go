@@ -166,6 +166,7 @@ func (s *Store) planUndo(j *Job) {
 			}
 		}
 	})
+	j.overruled = len(s.groups(j.floor, false, func(w *write) bool { return j.overrules(w, w) || s.tiedDown(j, w) })) > 0
 	s.accountFor(j, brought, held)
 	s.accountFor(j, taken, m)
 }
@@ -174,27 +175,7 @@ func (s *Store) planUndo(j *Job) {
 func (j *Job) overrules(x, w *write) bool {
 	victim := j.Undoes
 	return x.on() == w.on() && (victim.on[x] && x.on() || victim.off[x] && !x.on()) &&
-		(x.authors[len(x.authors)-1] != x.authors[x.flipsBy(victim.At)-1] || slices.ContainsFunc(j.rivals, func(r *Job) bool { return r.asksFor(x) }))
-}
-
-// rivalsOf returns the rewinds that an undo must not reverse: those that have been made or redone since its victim, and
-// not undone since. One that went back only to after the victim was content with whatever that had done.
-func (s *Store) rivalsOf(victim *Job) (rivals []*Job) {
-	origin := func(j *Job) (first *Job, undos int) {
-		for first = j; first.Undoes != nil; undos++ {
-			first = first.Undoes
-		}
-		return first, undos
-	}
-	own, _ := origin(victim)
-	for _, j := range s.jobs {
-		if first, undos := origin(j); j.At > victim.At && first != own && first.To < victim.At {
-			if rivals = slices.DeleteFunc(rivals, func(r *Job) bool { return r == first }); undos%2 == 0 {
-				rivals = append(rivals, first)
-			}
-		}
-	}
-	return rivals
+		(x.authors[len(x.authors)-1] != x.authors[x.flipsBy(victim.At)-1] || slices.ContainsFunc(j.rivals, func(r rival) bool { return r.holds(x) }))
 }
 
 // asksFor reports whether a write that left a version is switched as a rewind, which is no undo, set out to have it.

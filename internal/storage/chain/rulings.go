@@ -41,7 +41,7 @@ func (c *Chain) RulingOn(w Write, rulings []*pb.Ruling) *pb.Ruling {
 
 // isRuledBy reports whether a ruling covers the key. The spans of a plain rewind may be only an outline of its keys, but it has a switch in each that matters.
 func (c *Chain) isRuledBy(r *pb.Ruling) bool {
-	return keys.Has(r.Spans, c.Key) && (r.Restore || r.Filter != nil || c.switchAt(r.At) >= 0)
+	return keys.Has(r.Spans, c.Key) && (r.Restore || r.Filter != nil || c.switchAt(r.At) >= 0) && (r.RevivedAt == 0 || c.switchAt(r.RevivedAt) >= 0)
 }
 
 func (c *Chain) wantsAsItIs(r *pb.Ruling, i int) bool {

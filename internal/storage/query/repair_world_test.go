@@ -52,7 +52,8 @@ type ledger struct {
 
 type committed struct {
 	*eager.Job
-	spec repair.Spec
+	spec    repair.Spec
+	account *pb.Account
 }
 
 // List makes the ledger a repair.Records. A job's id is its commit.
@@ -60,7 +61,7 @@ func (l *ledger) List(context.Context, []*pb.Job) (records []*pb.Job, _ error) {
 	for _, j := range l.jobs {
 		records = append(records, &pb.Job{
 			Id: uint64(j.At), At: j.At, To: j.spec.To, Rule: j.spec.Rule, Undoes: uint64(j.spec.Rule.GetUndoes()), Phase: pb.Job_DONE,
-			Spans: j.spec.Spans, SpanCount: uint64(len(j.spec.Spans)), Account: &pb.Account{Ruled: true},
+			Spans: j.spec.Spans, SpanCount: uint64(len(j.spec.Spans)), Account: j.account,
 		})
 	}
 	return records, nil
@@ -385,7 +386,10 @@ func (l *ledger) rewind(nested bool) error {
 	l.now++
 	m := &pb.Marker{Spans: spec.Spans, At: l.now, To: spec.To, Job: 1, Attempt: attempt.Attempt, Rule: spec.Rule}
 	l.eager.Apply(job, m.At, pb.RewindTag(m.Job), "")
-	l.jobs = append(l.jobs, committed{job, spec})
+	l.jobs = append(l.jobs, committed{job, spec, plan.Account()})
+	if spec.Rule.GetUndoes() != 0 && job.Overruled() != plan.Account().Overruled {
+		return describe(p, fmt.Errorf("the model's overruled is %v, and the account's is not", job.Overruled()))
+	}
 	l.mark(m)
 	for name, n := range map[string]int{"kept": len(job.Kept), "discarded": len(job.Discarded), "cut": len(job.Cut), "negative": len(job.Negative), "adds only": len(job.OnlyAdds)} {
 		l.seen[name] += n
