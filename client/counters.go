@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/base/text"
 )
 
 // CounterChange changes what a cluster has declared about its counters.
@@ -82,8 +84,10 @@ type LostDraws struct {
 }
 
 // AdvanceCounters adds n to every counter, and returns how many that is. A deleted one comes back as a key. Do so after a whole restore
-// or a recovery, which may have lost draws whose numbers are in use elsewhere. It then needs the admin right, and also releases
-// the prefixes of Policy.LostDraws and raises their floors. If the user has no right in some prefix, the error is ErrDenied and nothing has moved.
+// or a recovery, which may have lost draws whose numbers are in use elsewhere. It releases the prefixes of Policy.LostDraws, and raises the floor
+// of every prefix. That needs the admin right and cluster version 7. Without those it moves only the counters that it finds, if Policy.LostDraws is empty.
+// If the user has no right in some prefix, the error is ErrDenied and nothing has moved.
+// If a key holds no whole number, the error is ErrInvalid and names it. All else has then been done.
 // It takes several transactions. After an error, run it again: that only skips more numbers.
 func (c *Client) AdvanceCounters(ctx context.Context, n int64) (advanced int, err error) {
 	if n <= 0 {
@@ -100,10 +104,24 @@ func (c *Client) AdvanceCounters(ctx context.Context, n int64) (advanced int, er
 	}
 	settings := resp.GetPolicy().GetSettings()
 	mayHaveLost := len(settings.GetLostDraws()) > 0
-	if advanced, err = addToAll(ctx, c, policyOf(resp.GetPolicy()).CounterSpans(), n, mayHaveLost); err == nil && mayHaveLost {
+	advanced, texts, err := addToAll(ctx, c, policyOf(resp.GetPolicy()).CounterSpans(), n, mayHaveLost)
+	if err == nil && settings.LogsCounters() && len(settings.Counters) > 0 {
 		_, err = c.ask(ctx, &pb.Request{Op: &pb.Request_Configure{Configure: &pb.Configure{Advanced: &pb.Advanced{By: n, Revision: settings.CountersRevision}}}})
+		if errors.Is(err, ErrDenied) && !mayHaveLost {
+			err = nil
+		}
+	}
+	if err == nil && texts.count > 0 {
+		err = errorf(ErrInvalid, "the counters have been moved ahead, but for %s with no whole number, such as %.200q: "+
+			"give each a number past the last that it issued with `ebb put --force`, or take its prefix back with `ebb settings --stop-counting`", text.Count(texts.count, "key"), texts.first)
 	}
 	return advanced, err
+}
+
+// nonNumbers counts the keys under a prefix of counters that hold something else, as one may at a restored moment from before its declaration.
+type nonNumbers struct {
+	count int
+	first string
 }
 
 // ConfirmCounters says that no number which a recovery or a whole restore has lost is in use, or that the counters have been
@@ -114,9 +132,9 @@ func (c *Client) ConfirmCounters(ctx context.Context) error {
 }
 
 // addToAll adds n to the counters in some spans, with those that are deleted.
-func addToAll(ctx context.Context, c *Client, spans []Span, n int64, force bool) (added int, _ error) {
+func addToAll(ctx context.Context, c *Client, spans []Span, n int64, force bool) (added int, skipped nonNumbers, _ error) {
 	if len(spans) == 0 {
-		return 0, nil
+		return 0, skipped, nil
 	}
 	const batch = 64 // few enough to hold up no draw for long
 	var adds []Write
@@ -134,16 +152,18 @@ func addToAll(ctx context.Context, c *Client, spans []Span, n int64, force bool)
 		added, adds = added+len(adds), nil
 		return nil
 	}
-	withDeleted := &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{KeysOnly: true, DeletedCounters: true}}}
+	withDeleted := &pb.Page{Query: &pb.Page_Rows{Rows: &pb.RowsQuery{DeletedCounters: true}}}
 	counters := Listing[Row]{unpack: unpackRows, pages: c.pages(ctx, query{spans: spans, at: AsOfNow, kind: withDeleted})}
 	for row, err := range counters.All() {
-		if adds = append(adds, Add(row.Key, n)); err == nil && len(adds) == batch {
+		if _, isNumber := keys.Number(true, row.Value); err == nil && !isNumber {
+			skipped = nonNumbers{skipped.count + 1, cmp.Or(skipped.first, string(row.Key))}
+		} else if adds = append(adds, Add(row.Key, n)); err == nil && len(adds) == batch {
 			err = flush()
 		}
 		if err != nil {
-			return added, err
+			return added, skipped, err
 		}
 	}
 	err := flush()
-	return added, err
+	return added, skipped, err
 }

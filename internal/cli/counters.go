@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,8 +29,8 @@ A whole restore or a recovery may lose the latest draws, while their numbers are
 prefixes then refuse draws until an administrator runs this with --advance, or runs ebb ranges confirm counters.
 
 --advance adds N to every counter, so choose more than any can have issued in the time that was lost. A deleted one is
-advanced too, and comes back. One that was first drawn in that time is gone, so new counters under those prefixes go on
-from N as well. If the command is interrupted, run it again.`,
+advanced too, and comes back. One that was first drawn in that time is gone, so after an administrator's advance
+all new counters go on from N as well. If the command is interrupted, run it again.`,
 		Example: `  ebb counters
   ebb counters --advance 100000`,
 		Args: arguments(0, 0),
@@ -57,7 +58,7 @@ from N as well. If the command is interrupted, run it again.`,
 func (a *app) advanceCounters(ctx context.Context, by int64) error {
 	progress := a.busy("Moving the counters ahead")
 	n, err := a.client.AdvanceCounters(ctx, by)
-	if progress.stop(); err != nil && n > 0 {
+	if progress.stop(); err != nil && n > 0 && !errors.Is(err, client.ErrInvalid) {
 		return unfinished("%s moved ahead, and then: %v. Run it again, which only skips more numbers", text.Count(n, "counter"), err)
 	} else if err != nil {
 		return err
@@ -69,6 +70,8 @@ func (a *app) advanceCounters(ctx context.Context, by int64) error {
 	if policy, err := a.client.Policy(ctx); err == nil && len(policy.LostDraws) > 0 {
 		a.notef("A counter that was first drawn in the lost time is gone, so new ones skip those numbers too: %s. Such a one takes a put, or a draw that reads it, "+
 			"only after `ebb add KEY 0`. Once you have added any that were lost, let new ones start at 0: %s", describeLostDraws(policy), a.command("ranges", "confirm", "counters"))
+	} else if err == nil {
+		a.notef("A counter that was first drawn in the lost time is gone, and would start at 0 again. Add to each, or have an administrator run this once every node runs this release.")
 	}
 	return nil
 }

@@ -156,6 +156,9 @@ func (c Counters) lostDraws(key []byte) (held bool, floor int64) {
 	return held, floor
 }
 
+// LostDraws returns the prefixes that may have lost some.
+func (c Counters) LostDraws() []*pb.LostDraws { return c.lost }
+
 // Unusual reports whether a write to a key that holds a version depends on more than its value, and on whether it is a counter.
 func (c Counters) Unusual(key []byte, v *pb.Version) bool {
 	held, floor := c.lostDraws(key)
@@ -235,7 +238,8 @@ func (r Repair) Watched(s *pb.Settings) []*pb.Span {
 // LoweredRefusal refuses a rewind or an undo for the numbers that it would leave too low. It names no key, since its user may have no right to them.
 func LoweredRefusal(isUndo bool) *pb.Error {
 	if isUndo {
-		return pb.Errorf(pb.Code_REFUSED, "it could lower a counter, whose numbers would then be issued twice")
+		return pb.Errorf(pb.Code_REFUSED, "it could lower a counter, whose numbers would then be issued twice; "+
+			"if it revives one after a recovery or a whole restore, first bring that back with `ebb add KEY 0`")
 	}
 	return pb.Errorf(pb.Code_REFUSED, "it would bring back records after a transaction deleted or lowered a number that it leaves, which could then be issued twice: "+
 		"first raise that again to what it was; or, if it is no counter, add --ignore-always-leave and name with --leave all that should stay")

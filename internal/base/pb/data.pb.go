@@ -2432,8 +2432,12 @@ type PlanQuery struct {
 	// The answer is instead one lowered number without a key, if the rule may take back a deletion that a key now ends in. Since cluster version 6.
 	Revival bool `protobuf:"varint,1201,opt,name=revival,proto3" json:"revival,omitempty"`
 	// With writes, these are as in ChainsQuery.
-	Rulings       []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
-	Ties          bool      `protobuf:"varint,3201,opt,name=ties,proto3" json:"ties,omitempty"`
+	Rulings []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
+	Ties    bool      `protobuf:"varint,3201,opt,name=ties,proto3" json:"ties,omitempty"`
+	// If set, the page is refused if a recovery may have lost writes to its keys since this time. A range of release 0.6.0 ignores it.
+	WholeSince int64 `protobuf:"varint,3800,opt,name=whole_since,json=wholeSince,proto3" json:"whole_since,omitempty"`
+	// With lowered_numbers, an undo also counts as lowering a counter under these prefixes that has no key, if it could give it one.
+	LostDraws     []*LostDraws `protobuf:"bytes,3801,rep,name=lost_draws,json=lostDraws,proto3" json:"lost_draws,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2620,6 +2624,20 @@ func (x *PlanQuery) GetTies() bool {
 		return x.Ties
 	}
 	return false
+}
+
+func (x *PlanQuery) GetWholeSince() int64 {
+	if x != nil {
+		return x.WholeSince
+	}
+	return 0
+}
+
+func (x *PlanQuery) GetLostDraws() []*LostDraws {
+	if x != nil {
+		return x.LostDraws
+	}
+	return nil
 }
 
 // WritesQuery names transactions that committed from first to last.
@@ -5056,7 +5074,7 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\bR\bestimate\x12\x15\n" +
 	"\x05where\x18\xa0\x01 \x01(\tR\x05where\x120\n" +
 	"\taggregate\x18\xa1\x01 \x01(\v2\x11.ebb.v1.AggregateR\taggregate\x127\n" +
-	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xe7\x06\n" +
+	"\fafter_rewind\x18\x90\x03 \x01(\v2\x13.ebb.v1.AfterRewindR\vafterRewind\"\xbc\a\n" +
 	"\tPlanQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12\x19\n" +
 	"\bonly_tag\x18\x02 \x01(\tR\aonlyTag\x12\x18\n" +
@@ -5085,7 +5103,11 @@ const file_data_proto_rawDesc = "" +
 	"\x0flowered_numbers\x18\xb0\t \x01(\bR\x0eloweredNumbers\x12\x19\n" +
 	"\arevival\x18\xb1\t \x01(\bR\arevival\x12)\n" +
 	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulings\x12\x13\n" +
-	"\x04ties\x18\x81\x19 \x01(\bR\x04ties\"K\n" +
+	"\x04ties\x18\x81\x19 \x01(\bR\x04ties\x12 \n" +
+	"\vwhole_since\x18\xd8\x1d \x01(\x03R\n" +
+	"wholeSince\x121\n" +
+	"\n" +
+	"lost_draws\x18\xd9\x1d \x03(\v2\x11.ebb.v1.LostDrawsR\tlostDraws\"K\n" +
 	"\aFormat1\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bREVIVALS\x10\x01\x12\x13\n" +
@@ -5419,18 +5441,19 @@ var file_data_proto_goTypes = []any{
 	(*IndexLookup)(nil),       // 55: ebb.v1.IndexLookup
 	(*Rule)(nil),              // 56: ebb.v1.Rule
 	(*Exceptions)(nil),        // 57: ebb.v1.Exceptions
-	(*Filter)(nil),            // 58: ebb.v1.Filter
-	(*GroupTotal)(nil),        // 59: ebb.v1.GroupTotal
-	(*Unjudged)(nil),          // 60: ebb.v1.Unjudged
-	(*LoweredNumber)(nil),     // 61: ebb.v1.LoweredNumber
-	(*VersionsResult)(nil),    // 62: ebb.v1.VersionsResult
-	(*FixKey)(nil),            // 63: ebb.v1.FixKey
-	(*CheckFindings)(nil),     // 64: ebb.v1.CheckFindings
-	(*LookupPage)(nil),        // 65: ebb.v1.LookupPage
-	(*KeyChange)(nil),         // 66: ebb.v1.KeyChange
-	(*FixConflict)(nil),       // 67: ebb.v1.FixConflict
-	(*TransactionList)(nil),   // 68: ebb.v1.TransactionList
-	(*Fix)(nil),               // 69: ebb.v1.Fix
+	(*LostDraws)(nil),         // 58: ebb.v1.LostDraws
+	(*Filter)(nil),            // 59: ebb.v1.Filter
+	(*GroupTotal)(nil),        // 60: ebb.v1.GroupTotal
+	(*Unjudged)(nil),          // 61: ebb.v1.Unjudged
+	(*LoweredNumber)(nil),     // 62: ebb.v1.LoweredNumber
+	(*VersionsResult)(nil),    // 63: ebb.v1.VersionsResult
+	(*FixKey)(nil),            // 64: ebb.v1.FixKey
+	(*CheckFindings)(nil),     // 65: ebb.v1.CheckFindings
+	(*LookupPage)(nil),        // 66: ebb.v1.LookupPage
+	(*KeyChange)(nil),         // 67: ebb.v1.KeyChange
+	(*FixConflict)(nil),       // 68: ebb.v1.FixConflict
+	(*TransactionList)(nil),   // 69: ebb.v1.TransactionList
+	(*Fix)(nil),               // 70: ebb.v1.Fix
 }
 var file_data_proto_depIdxs = []int32{
 	6,  // 0: ebb.v1.Range.span:type_name -> ebb.v1.Span
@@ -5477,57 +5500,58 @@ var file_data_proto_depIdxs = []int32{
 	47, // 41: ebb.v1.PlanQuery.premises:type_name -> ebb.v1.PremisesQuery
 	45, // 42: ebb.v1.PlanQuery.after_rewind:type_name -> ebb.v1.AfterRewind
 	33, // 43: ebb.v1.PlanQuery.rulings:type_name -> ebb.v1.Ruling
-	58, // 44: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
-	58, // 45: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
-	56, // 46: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
-	33, // 47: ebb.v1.ChainsQuery.rulings:type_name -> ebb.v1.Ruling
-	6,  // 48: ebb.v1.Ruling.spans:type_name -> ebb.v1.Span
-	58, // 49: ebb.v1.Ruling.filter:type_name -> ebb.v1.Filter
-	12, // 50: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
-	38, // 51: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
-	42, // 52: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
-	44, // 53: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
-	39, // 54: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
-	35, // 55: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
-	34, // 56: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
-	59, // 57: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
-	60, // 58: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
-	41, // 59: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
-	61, // 60: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
-	62, // 61: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
-	48, // 62: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
-	6,  // 63: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
-	6,  // 64: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
-	63, // 65: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
-	64, // 66: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
-	65, // 67: ebb.v1.PageResult.lookup:type_name -> ebb.v1.LookupPage
-	66, // 68: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
-	12, // 69: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 70: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 71: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 72: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	67, // 73: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 74: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 75: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 76: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	43, // 77: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	38, // 78: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	40, // 79: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 80: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	56, // 81: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	68, // 82: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	69, // 83: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	17, // 84: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
-	16, // 85: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	48, // 86: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 87: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 88: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 89: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	58, // 44: ebb.v1.PlanQuery.lost_draws:type_name -> ebb.v1.LostDraws
+	59, // 45: ebb.v1.WritesInQuery.filter:type_name -> ebb.v1.Filter
+	59, // 46: ebb.v1.ChosenQuery.filter:type_name -> ebb.v1.Filter
+	56, // 47: ebb.v1.ChainsQuery.rule:type_name -> ebb.v1.Rule
+	33, // 48: ebb.v1.ChainsQuery.rulings:type_name -> ebb.v1.Ruling
+	6,  // 49: ebb.v1.Ruling.spans:type_name -> ebb.v1.Span
+	59, // 50: ebb.v1.Ruling.filter:type_name -> ebb.v1.Filter
+	12, // 51: ebb.v1.PageResult.versions:type_name -> ebb.v1.Version
+	38, // 52: ebb.v1.PageResult.changes:type_name -> ebb.v1.Change
+	42, // 53: ebb.v1.PageResult.summary:type_name -> ebb.v1.Summary
+	44, // 54: ebb.v1.PageResult.buckets:type_name -> ebb.v1.Bucket
+	39, // 55: ebb.v1.PageResult.writes:type_name -> ebb.v1.ListedWrite
+	35, // 56: ebb.v1.PageResult.census:type_name -> ebb.v1.Census
+	34, // 57: ebb.v1.PageResult.undated:type_name -> ebb.v1.Undated
+	60, // 58: ebb.v1.PageResult.groups:type_name -> ebb.v1.GroupTotal
+	61, // 59: ebb.v1.PageResult.unjudged:type_name -> ebb.v1.Unjudged
+	41, // 60: ebb.v1.PageResult.trends:type_name -> ebb.v1.Trend
+	62, // 61: ebb.v1.PageResult.lowered_numbers:type_name -> ebb.v1.LoweredNumber
+	63, // 62: ebb.v1.PageResult.key_versions:type_name -> ebb.v1.VersionsResult
+	48, // 63: ebb.v1.PageResult.premises:type_name -> ebb.v1.Premise
+	6,  // 64: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
+	6,  // 65: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
+	64, // 66: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
+	65, // 67: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
+	66, // 68: ebb.v1.PageResult.lookup:type_name -> ebb.v1.LookupPage
+	67, // 69: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
+	12, // 70: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 71: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 72: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 73: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	68, // 74: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 75: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 76: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 77: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	43, // 78: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	38, // 79: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	40, // 80: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 81: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	56, // 82: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	69, // 83: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	70, // 84: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	17, // 85: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
+	16, // 86: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	48, // 87: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 88: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 89: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 90: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

@@ -641,6 +641,10 @@ func (m *PlanQuery) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Rulings).decode(d.delimited(), borrow))
 		case 3201:
 			m.Ties = d.varint() != 0
+		case 3800:
+			m.WholeSince = int64(d.varint())
+		case 3801:
+			d.check(appendNew(&m.LostDraws).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -716,6 +716,7 @@ func (m *PlanQuery) CloneVT() *PlanQuery {
 	r.LoweredNumbers = m.LoweredNumbers
 	r.Revival = m.Revival
 	r.Ties = m.Ties
+	r.WholeSince = m.WholeSince
 	if rhs := m.Exceptions; rhs != nil {
 		tmpContainer := make([]*Exceptions, len(rhs))
 		for k, v := range rhs {
@@ -734,6 +735,13 @@ func (m *PlanQuery) CloneVT() *PlanQuery {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Rulings = tmpContainer
+	}
+	if rhs := m.LostDraws; rhs != nil {
+		tmpContainer := make([]*LostDraws, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LostDraws = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3429,6 +3437,31 @@ func (m *PlanQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LostDraws) > 0 {
+		for iNdEx := len(m.LostDraws) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostDraws[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xed
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.WholeSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WholeSince))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Ties {
 		i--
@@ -6735,6 +6768,15 @@ func (m *PlanQuery) SizeVT() (n int) {
 	}
 	if m.Ties {
 		n += 4
+	}
+	if m.WholeSince != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.WholeSince))
+	}
+	if len(m.LostDraws) > 0 {
+		for _, e := range m.LostDraws {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

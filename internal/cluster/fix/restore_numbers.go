@@ -14,6 +14,7 @@ import (
 
 // A restore revives keys, so it is refused as a rewind to its moment would be, for any left number that is below what it has been since.
 // The backups stand in for the history that has gone. If they are another cluster's, nothing covers what that one issued after the last of them.
+// Nor does anything cover the writes that a recovery has lost.
 
 const (
 	// mostLowered is how many numbers Lowered returns.
@@ -79,24 +80,41 @@ func (e *Env) Lowered(ctx context.Context, f *pb.Fix, q lowered.Question) (_ []*
 	if err != nil {
 		return nil, err
 	}
+	h := &history{Env: e}
 	if otherCluster {
-		err = e.peaksInHistory(ctx, q, q.To, p)
+		err = h.peaks(ctx, q, q.To, p)
 	} else {
-		err = e.findPeaks(ctx, url, q, p)
+		err = h.findPeaks(ctx, url, q, p)
 	}
-	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 && (otherCluster || isGap(err)) {
+	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 && !h.lost && (otherCluster || isGap(err)) {
 		return nil, errUnknownPeak(f, below[i])
 	}
 	for from := q.To; isGap(err); { // it goes by the history that is left
 		if from = max(from, pb.AsError(err).Earliest); pb.Is(err, pb.Code_TOO_OLD) {
 			from += time.Second.Microseconds() // the window moves on
 		}
-		err = e.peaksInHistory(ctx, q, from, p)
+		err = h.peaks(ctx, q, from, p)
+	}
+	if err == nil && h.lost {
+		if _, err = e.peaksInBackups(ctx, url, q, p); isGap(err) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	return e.belowPeaks(ctx, q, p)
+	below, err = e.belowPeaks(ctx, q, p)
+	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 && h.lost {
+		return nil, errUnknownPeak(f, below[i])
+	}
+	return below, err
+}
+
+// history reads what the cluster itself knows of the numbers.
+type history struct {
+	*Env
+	// lost says that a recovery may have lost writes to some of them since the restore's moment.
+	lost bool
 }
 
 // errUnknownPeak gives the numbers only to a preview. A job's refusal stays in its record and a log, where no erasure would reach them.
@@ -167,16 +185,16 @@ func (e *Env) belowDeleted(ctx context.Context, from *source, url string, q lowe
 }
 
 // findPeaks notes what the numbers have been since the restore's moment. If the error isGap, it has noted only some.
-func (e *Env) findPeaks(ctx context.Context, url string, q lowered.Question, p peaks) error {
-	err := e.peaksInHistory(ctx, q, q.To, p)
+func (h *history) findPeaks(ctx context.Context, url string, q lowered.Question, p peaks) error {
+	err := h.peaks(ctx, q, q.To, p)
 	if !pb.Is(err, pb.Code_TOO_OLD) {
 		return err
 	}
-	upTo, err := e.peaksInBackups(ctx, url, q, p)
+	upTo, err := h.peaksInBackups(ctx, url, q, p)
 	if err != nil {
 		return err
 	}
-	return e.peaksInHistory(ctx, q, upTo, p)
+	return h.peaks(ctx, q, upTo, p)
 }
 
 // peaksInBackups returns the time of the latest backup.
@@ -188,10 +206,17 @@ func (e *Env) peaksInBackups(ctx context.Context, url string, q lowered.Question
 	return upTo, err
 }
 
-func (e *Env) peaksInHistory(ctx context.Context, q lowered.Question, after int64, p peaks) error {
+func (h *history) peaks(ctx context.Context, q lowered.Question, after int64, p peaks) error {
 	for spans := q.Watched; len(spans) > 0 && after < q.At; {
-		page, err := e.page(ctx, &pb.Page{Spans: spans, At: q.At, Query: &pb.Page_Plan{Plan: &pb.PlanQuery{To: after, LoweredNumbers: true}}})
-		if err != nil {
+		query := &pb.PlanQuery{To: after, LoweredNumbers: true}
+		if !h.lost {
+			query.WholeSince = q.To
+		}
+		page, err := h.page(ctx, &pb.Page{Spans: spans, At: q.At, Query: &pb.Page_Plan{Plan: query}})
+		if err != nil && !h.lost && pb.AsError(err).InGap { // what has survived still shows which have fallen
+			h.lost = true
+			continue
+		} else if err != nil {
 			return err
 		}
 		for _, n := range page.LoweredNumbers {

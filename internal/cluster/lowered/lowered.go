@@ -164,7 +164,11 @@ func (read Reader) each(ctx context.Context, q Question, query *pb.PlanQuery, ta
 		return nil
 	}
 	for from := query.To; from < q.At; {
-		err := read.lowered(ctx, q.Watched, q.At, &pb.PlanQuery{To: from, Rule: query.Rule}, take)
+		since := &pb.PlanQuery{To: from, Rule: query.Rule}
+		if q.Rule.GetUndoes() != 0 {
+			since.LostDraws = q.Counters.LostDraws()
+		}
+		err := read.lowered(ctx, q.Watched, q.At, since, take)
 		if !pb.Is(err, pb.Code_TOO_OLD) || q.Rule.GetUndoes() != 0 {
 			return err
 		}

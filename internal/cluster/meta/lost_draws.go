@@ -69,8 +69,15 @@ func releaseCounters(settings *pb.Settings, req *pb.Configure) error {
 	case advanced.Revision != settings.CountersRevision:
 		return pb.Errorf(pb.Code_CONFLICT, "a recovery or an operator has changed the rules of the counters meanwhile")
 	}
-	released := make([]*pb.LostDraws, len(settings.LostDraws))
-	for i, lost := range settings.LostDraws {
+	// A prefix that is not held may have lost draws too, before it was declared.
+	all := slices.Clone(settings.LostDraws)
+	for _, prefix := range settings.Counters {
+		if settings.LogsCounters() && !slices.ContainsFunc(all, func(lost *pb.LostDraws) bool { return bytes.Equal(lost.Prefix, prefix) }) {
+			all = append(all, &pb.LostDraws{Prefix: prefix})
+		}
+	}
+	released := make([]*pb.LostDraws, len(all))
+	for i, lost := range all {
 		floor, fits := keys.Add(lost.Floor, advanced.By)
 		if !fits {
 			return pb.Errorf(pb.Code_INVALID, "moving the counters under %.100q ahead by %d overflows a signed 64-bit integer", lost.Prefix, advanced.By)

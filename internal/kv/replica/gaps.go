@@ -27,6 +27,8 @@ func (s *gapSet) checkRead(q *Request, at int64) error {
 			from = v.From
 		case q.GetPage().GetFix().GetChanges() != nil:
 			from = q.GetPage().GetFix().To
+		case q.GetPage().GetPlan().GetWholeSince() != 0:
+			from = q.GetPage().GetPlan().WholeSince
 		}
 		if from < gap.Until && at > gap.After && len(keys.Overlapping(q.Keys(), gap.Span)) > 0 {
 			return keys.InGap(gap)

@@ -97,8 +97,9 @@ func loweredBySwitches(c *chain.Chain, after int64, now chain.Value) (found []*p
 
 // loweredByUndo returns the least that an undo could leave in a key, if that lowers it.
 // Other keys decide which of its transactions come back, so each write that it may switch counts whichever way is worse.
+// A counter that may have been lost goes on from its floor only while it has no key, so the undo must not give it one.
 func loweredByUndo(c *chain.Chain, q *pb.PlanQuery) []*pb.LoweredNumber {
-	before, least := c.Current(), c.Base
+	before, least, mayExist := c.Current(), c.Base, c.Base.Kind != chain.Absent
 	c.Assign(q.To, q.Rule)
 	for i := range c.Writes {
 		w, with := &c.Writes[i], least
@@ -106,8 +107,14 @@ func loweredByUndo(c *chain.Chain, q *pb.PlanQuery) []*pb.LoweredNumber {
 		if w.Role == chain.StaysOn || w.Role.Open() && least.Kind != chain.Text && (with.Kind == chain.Text || with.Number < least.Number) {
 			least = with
 		}
+		if w.Kind == chain.Absent {
+			mayExist = mayExist && w.Role != chain.StaysOn
+		} else if w.Kind != chain.Pass {
+			mayExist = mayExist || w.Role == chain.StaysOn || w.Role.Open()
+		}
 	}
-	if least.Below(before) {
+	mayBeLost := before.Kind == chain.Absent && keys.CountersBy(&pb.CounterRules{LostDraws: q.LostDraws}).Unusual(c.Key, &pb.Version{})
+	if least.Below(before) || mayBeLost && mayExist {
 		return []*pb.LoweredNumber{chain.Lowered(q.Rule.Undoes, before, least)}
 	}
 	return nil
