@@ -10,3 +10,5 @@ A running node keeps its own edge on time, but does not save it. After a restart
 A node that stayed up may not refuse above the horizon. It waits, so the client moves on to the restarted one.
 
 **What was tried.** Nothing yet.
+
+**Test.** `TestNodeServesTimesBeforeTheWindowAfterAnOutage` is expected to fail.
