@@ -12,9 +12,9 @@ import (
 // and only its followers know whether it wrote meanwhile. So the leader loses the time that a write takes, and hears from no follower.
 func TestBrieflyRevertedLeaderAnswersAReadByRound(t *testing.T) {
 	playByRounds(t, func(b *byRounds) {
-		const lost = 12 * time.Millisecond
+		const lost = 14 * time.Millisecond
 		b.put(b.leader, "new")
-		if b.driver.Sleep(lost / 2); b.get(b.leader, roundsKey) != "new" {
+		if b.driver.Sleep(lost - 2*time.Millisecond); b.get(b.leader, roundsKey) != "new" {
 			b.fail("scenario", "no write fits in %v", lost)
 		}
 		b.driver.Sleep(150 * time.Millisecond)

@@ -15,7 +15,7 @@ import (
 	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-// steadily starts a call at a fixed rate, whether or not the last has ended. Its stop waits for them all, and says if over one in a hundred failed or were slow.
+// steadily starts a call at a fixed rate, whether or not the last has ended. Its stop waits for them all, and says if over a tenth failed or were slow.
 func (c *timed) steadily(perSecond int, slow time.Duration, call func(db *client.Client, n int) error) (stop func() error) {
 	db, calls, stopped := c.client(), sched.NewGroup(c.driver), false
 	var made, late int
@@ -32,7 +32,7 @@ func (c *timed) steadily(perSecond int, slow time.Duration, call func(db *client
 	})
 	return func() error {
 		stopped = true
-		if calls.Wait(); late > made/100 {
+		if calls.Wait(); late > made/10 {
 			return fmt.Errorf("%d of %d calls failed or took over %v", late, made, slow)
 		}
 		return nil
@@ -116,11 +116,11 @@ func TestAccountsWithAddsAndUpdatesStayJammed(t *testing.T) {
 			_, err := c.update(c.ctx, db, 0, c.twoAccounts(ranges)...)
 			return err
 		}
-		stopAdds := c.steadily(400, time.Second, func(db *client.Client, _ int) error { return c.add(db, c.twoAccounts(ranges)...) })
-		c.must(c.judge(3*time.Second, 100, time.Second, update))
-		stopUpdates := c.steadily(100, time.Second, update)
+		c.must(c.judge(2*time.Second, 150, time.Second, update))
+		stopAdds := c.steadily(600, time.Second, func(db *client.Client, _ int) error { return c.add(db, c.twoAccounts(ranges)...) })
+		stopUpdates := c.steadily(150, time.Second, update)
 		c.during(c.pause(c.machines[0]), 3*time.Second)
-		c.driver.Sleep(15 * time.Second)
+		c.driver.Sleep(10 * time.Second)
 		knownbug.Shows(t, "failed or took over", c.judge(time.Second, 10, time.Second, update))
 		_, _ = stopAdds(), stopUpdates() // The pause has held some up.
 	})

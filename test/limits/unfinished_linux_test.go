@@ -1,0 +1,87 @@
+//go:build integration && long
+
+package limits
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+)
+
+// commitsWithin waits for a job.
+func (r *rig) commitsWithin(limit time.Duration, id uint64) error {
+	ctx, cancel := context.WithTimeout(r.Context(), limit)
+	defer cancel()
+	job, err := r.WaitRewind(ctx, id, nil)
+	if ctx.Err() != nil {
+		if job, err = r.GetRewind(r.Context(), id); err == nil && job.At == 0 {
+			return fmt.Errorf("it has not committed after %v: %s", limit, job.Detail)
+		}
+	}
+	return err
+}
+
+func TestFixOfBusyKeysWithLongHistoriesCommitsOnlyOnceTheyRest(t *testing.T) {
+	const rows, saves = 16, 300_000
+	r := newRig(t, devcluster.Options{Nodes: 1, Settings: &pb.Settings{SingleNode: true}})
+	r.writeBatches(t.Context(), "", rows, rows, taxedRow(1))
+	r.writeBatches(t.Context(), "bad", rows, rows, taxedRow(9))
+	save := func(n int) error {
+		_, err := r.Batch(t.Context(), many(rows, func(i int) client.Write {
+			return client.Put([]byte(row(i)), fmt.Appendf(nil, `{"tax":9,"n":%d}`, n))
+		}))
+		return err
+	}
+	const savers = 100
+	done := make(chan error)
+	for saver := range savers {
+		go func() {
+			var err error
+			for n := saver; n < saves && err == nil; n += savers {
+				err = save(n)
+			}
+			done <- err
+		}()
+	}
+	for range savers {
+		r.must(<-done)
+	}
+	stop := r.repeat(1, func(_, n int) error { time.Sleep(100 * time.Millisecond); return save(n) })
+	job, err := r.Fixes().Start(t.Context(), client.FixPlan{Spans: allRows, Filter: client.Filter{Tags: []string{"bad"}}, Revert: &client.Revert{Fields: []string{"tax"}}})
+	r.must(err)
+	knownbug.Shows(t, "has not committed", r.commitsWithin(90*time.Second, job.ID))
+	stop()
+	r.must(r.commitsWithin(5*time.Minute, job.ID))
+}
+
+// takesAPut tries a put outside the rows for a while.
+func (r *rig) takesAPut(limit time.Duration) (err error) {
+	for end := time.Now().Add(limit); ; time.Sleep(time.Second) {
+		if _, err = r.Put(r.Context(), []byte("other"), nil); err == nil || time.Now().After(end) {
+			return err
+		}
+	}
+}
+
+func TestFixThatDoesNotFitKeepsTheDisksFull(t *testing.T) {
+	const rows = 22_000
+	splits := many(4, func(i int) []byte { return []byte(row(i * rows / 4)) })
+	r := newRig(t, devcluster.Options{Dir: smallDisks(t, 3, 400*mib), SplitKeys: splits, NodeArgs: withMemory(leastMemory)})
+	r.writeBatches(t.Context(), "", rows, 100, func(i int) client.Write {
+		return client.Put([]byte(row(i)), fmt.Appendf(nil, `{"tax":1,"scan":"%x"}`, valueOf(row(i), 0, 2000)))
+	})
+	r.eventually(time.Minute, r.healthy)
+	job, err := r.Fixes().Start(t.Context(), client.FixPlan{Spans: allRows, Set: &client.Set{Assignments: []string{"tax=2"}}})
+	r.must(err)
+	time.Sleep(15 * time.Second)
+	knownbug.Shows(t, "is full", r.takesAPut(30*time.Second))
+	_, err = r.CancelRewind(t.Context(), job.ID)
+	r.must(errors.Join(err, r.takesAPut(time.Minute)))
+}
