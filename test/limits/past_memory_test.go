@@ -71,7 +71,7 @@ func (r *rig) passesMemoryIn(work func(ctx context.Context) error) (verdict erro
 		last = len(ended) > 0
 		if peak := r.node(0).PeakMemory; peak > leastMemory*5/4 {
 			cancel()
-			<-ended
+			r.Log("the work ends with:", <-ended)
 			return fmt.Errorf("the node peaked at %d MiB, which is over its %d", peak/mib, leastMemory/mib)
 		}
 	}

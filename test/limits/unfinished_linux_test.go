@@ -19,10 +19,11 @@ import (
 func (r *rig) commitsWithin(limit time.Duration, id uint64) error {
 	ctx, cancel := context.WithTimeout(r.Context(), limit)
 	defer cancel()
-	job, err := r.WaitRewind(ctx, id, nil)
+	_, err := r.WaitRewind(ctx, id, nil)
 	if ctx.Err() != nil {
+		var job client.Rewind
 		if job, err = r.GetRewind(r.Context(), id); err == nil && job.At == 0 {
-			return fmt.Errorf("it has not committed after %v: %s", limit, job.Detail)
+			return fmt.Errorf("it has not committed after %v, and is in phase %v", limit, job.Phase)
 		}
 	}
 	return err
