@@ -41,6 +41,7 @@ In every state after the commit, each range must take back just what a fresh pla
 | In one range, so that the other may be spared | 2 | 1 | 2,796,750 | 2,733,747 |
 | One transaction on top of another that crosses | 2 | 1 | 1,499,057 | 1,396,662 |
 | In one range (`-tags long`) | 1 | 3 | 1,879,055 | 4,966,624 |
+| In one range (long) | 2 | 2 | 28,041,997 | 40,992,972 |
 | Crossing (long) | 2 | 2 | 8,327,584 | 15,890,814 |
 | Crossing (long) | 3 | 1 | 38,396,661 | 36,111,050 |
 
@@ -103,7 +104,7 @@ Five parts share no file. Paths are under `internal/`, but for `api/`. Part 1 la
 | `api/*.proto`, `base/pb/gates.go` | A page's request carries a rate with an expiry, and its answer counts the writes that are still unread. `Stage`, `Fence` and `Marker` name a plan, as a fix's do. A `Stage` can hold the pieces of all a node's ranges. Parts 4 and 5 get their queries. |
 | `kv/replica/slowing.go` (new), `kv/store/admission.go` | Writes to the job's keys wait for that rate, before they hold any lock. It is in memory and lapses, so a dead coordinator slows nobody. Admission now lets a write go after a short wait, which would leak. This wait must last until the write's deadline. |
 | `kv/replica/writers.go`, `fence.go` | Count the writes since a timestamp. Refuse a fence whose rest is over the bound that came with it. |
-| `kv/replica/rewind.go`, `storage/mvcc/reader.go` | Pieces belong to the plan, and go when it expires or the job ends. A marker reads its plan's. |
+| `kv/replica/rewind.go`, `storage/mvcc/replay.go`, `listed.go`, `change_index_rewinds.go` | Pieces belong to the plan, and go when it expires or the job ends. A marker reads its plan's. |
 
 **2. The coordinator: when to fence.** All are in `cluster/rewind`.
 
@@ -121,7 +122,7 @@ Five parts share no file. Paths are under `internal/`, but for `api/`. Part 1 la
 |---|---|
 | `pass.go`, `read.go` | Take in a stretch of keys only when all its pages have come. Bound a stretch, so that waiting pages fit in memory. |
 | `plan.go` | `Advance` and `Finish` move `read` afterwards, for each stretch. Export it for the fence. |
-| `round.go`, `census.go`, `slices.go` | A round stays open until its failed stretches are read, so it is still counted at one timestamp. Set `noted` only after an answer. |
+| `round.go`, `census.go`, `slices.go`, `folded.go` | A round stays open until its failed stretches are read, so it is still counted at one timestamp. Set `noted` and `fetchedAdds` only after an answer. |
 | `stage.go` | Keep each piece until it is acknowledged. Send one request to each node. Delete `Restart`. |
 
 **4. Each range decides its own.**
@@ -129,7 +130,7 @@ Five parts share no file. Paths are under `internal/`, but for `api/`. Part 1 la
 | File | Change |
 |---|---|
 | `storage/query/local.go` (new), `chains.go`, `storage/chain/rule.go` | A transaction is local if the range has all its writes. Report only the crossing ones, and which holds which, also through local ones. |
-| `kv/replica/exceptions.go` (new) | Given the crossing exceptions and a timestamp, the leader works out its local ones and logs them as ordinary pieces. So a marker means what it does today. After a split the halves are planned again. |
+| `kv/replica/exceptions.go` (new) | Given the crossing exceptions and a timestamp, the leader works out its local ones and logs them as ordinary pieces. So a marker needs no new rule. After a split the halves are planned again. |
 | `cluster/repair/graph.go`, `solve.go`, `memory.go` | The graph has only crossing transactions. Add up the ranges' accounts. |
 | `cluster/repair/listing.go`, `describe.go` | Ask the ranges for their local transactions. |
 
