@@ -16,7 +16,11 @@ var (
 	// unquoted matches a date, or a code with a leading zero.
 	unquoted = regexp.MustCompile(`^(?:\d{4}[-/]\d\d?[-/]\d\d?|\d\d?[-/]\d\d?[-/](?:\d{4}|\d\d)|0\d+(?:-\d+)*)\b`)
 	// hyphenated matches a month or a telephone number.
-	hyphenated = regexp.MustCompile(`^\d{3,}(?:-\d{2,})+\b`)
+	hyphenated = regexp.MustCompile(`^(?:\d+(?:-\d+){2,}|\d{3,}-\d{2,}|\d+-\d{3,})\b`)
+	// slashed matches a month and its year.
+	slashed = regexp.MustCompile(`^(?:[1-9]|1[0-2])/(?:19|20)\d\d\b`)
+	// joined has the pattern for each operator that stands between two whole numbers.
+	joined = map[string]*regexp.Regexp{celoperators.Subtract: hyphenated, celoperators.Divide: slashed}
 )
 
 // doubtOf returns why an expression cannot mean what its writer meant, or nil.
@@ -34,8 +38,8 @@ func doubtOf(tree *ast.AST, source string) error {
 	for _, node := range nodesOf(tree.Expr()) {
 		call := node.AsCall()
 		bare := unquoted.FindString(textFrom(node))
-		if call.FunctionName() == celoperators.Subtract && textFrom(call.Args()[1]) != "" {
-			bare = hyphenated.FindString(textFrom(call.Args()[0]))
+		if pattern := joined[call.FunctionName()]; pattern != nil && textFrom(call.Args()[1]) != "" {
+			bare = pattern.FindString(textFrom(call.Args()[0]))
 		}
 		if bare != "" {
 			return fmt.Errorf(`%s would be taken for a number; if it is text, write "%[1]s", and put single quotes around the whole argument so that the shell keeps those; `+

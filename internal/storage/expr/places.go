@@ -80,26 +80,40 @@ func errUnrounded(a *assignment, number *apd.Decimal) error {
 // writeAmount cannot be typed in an expression. Its second argument is an index into Expr.amounts.
 const writeAmount = "@amount"
 
-// addAmounts has the rules on places hold for money that is kept as a string. It replaces each string(x) whose text can become part of the result.
+// addAmounts has the rules on places hold for money that is kept as a string. It replaces each string(x) of an amount whose text can become part of the result.
 func addAmounts(tree *ast.AST) (amounts []places) {
 	factory, id := ast.NewExprFactory(), ast.MaxID(tree)
 	var visit func(node ast.Expr, partial bool)
 	visit = func(node ast.Expr, partial bool) {
 		call := node.AsCall()
 		switch name := call.FunctionName(); {
-		case name == "string":
+		case name == "string" && isAmount(call.Args()[0], false):
 			style := placesOf(call.Args()[0])
 			style.partial, id = partial, id+1
 			node.SetKindCase(factory.NewCall(0, writeAmount, call.Args()[0], factory.NewLiteral(id, types.Int(len(amounts)))))
 			amounts = append(amounts, style)
-		case node.Kind() != ast.CallKind || call.IsMemberFunction() || name == celoperators.Add || name == celoperators.Conditional || name == "dyn":
+		case node.Kind() != ast.CallKind || call.IsMemberFunction() || name == celoperators.Add || name == celoperators.Conditional || name == "dyn" || name == "string":
 			for _, operand := range operandsOf(node) {
-				visit(operand, partial || !slices.Contains([]string{celoperators.Conditional, "dyn", "of", "orValue"}, name))
+				visit(operand, partial || !slices.Contains([]string{celoperators.Conditional, "dyn", "string", "of", "orValue"}, name))
 			}
 		}
 	}
 	visit(tree.Expr(), false)
 	return amounts
+}
+
+// isAmount reports whether a number is rounded, multiplied, divided, or computed from text that decimal(x) has read.
+// Any other may be an id, and is written as in a filter. isOperand says that something is computed from it.
+func isAmount(e ast.Expr, isOperand bool) bool {
+	switch name := e.AsCall().FunctionName(); {
+	case name == "int" || name == "string":
+		return false
+	case name == "round" || name == celoperators.Multiply || name == celoperators.Divide || name == "decimal" && isOperand:
+		return true
+	case name != celoperators.Conditional && name != "dyn":
+		isOperand = true
+	}
+	return slices.ContainsFunc(operandsOf(e), func(e ast.Expr) bool { return isAmount(e, isOperand) })
 }
 
 // amountText is the function writeAmount.
