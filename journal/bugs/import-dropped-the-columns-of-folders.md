@@ -12,7 +12,7 @@ A search for the same mistake found that pandas saves a named index of evenly sp
 | Question | Answer |
 |---|---|
 | Refuse, or add the column? | Add it. To refuse needs the same test in each format, and leaves Spark's users with no way in. |
-| Which folders? | The unbroken run above the file, in the path as typed. DuckDB takes any in the path, so `/data/env=prod/dump/` would give every row a column. |
+| Which folders? | The unbroken run above the file. DuckDB takes any in the path, so `/data/env=prod/dump/` would give every row a column. |
 | Which type? | The first that all the files' values have, or the stated one. Judged file by file, `month=09` would be text and `month=10` a number. |
 | Is `tenant=NULL` null? | We first took it so, as earlier versions of DuckDB meant it. Version 1.5 writes that for the word, so it is refused until the user says. |
 | Ebb's own Parquet? | It gets none, so an export that is kept in `day=2027-01-10/` comes back as it was. |

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"unicode"
@@ -62,6 +63,8 @@ type documentColumns struct {
 	prefixes     [][]byte // each name as JSON, and a colon
 	types        []CellType
 	stated       []bool
+	// quoted says which columns have a cell in quotes in the first rows, if those have all their text so.
+	quoted []bool
 	// samples, while it is not nil, gathers each column's cells in place of making rows.
 	samples [][]string
 }
@@ -104,8 +107,13 @@ func (d *Documents) chooseTypes(t *table, rows []byte, note func(string)) error 
 		}
 	}
 	t.quotesText = t.format == CSV && t.text != nil && !hasBareText(t.text) && !hasBareText(rows)
-	c.samples = make([][]string, len(c.names))
+	c.samples, c.quoted = make([][]string, len(c.names)), make([]bool, len(c.names))
 	_ = t.parse(new(chunk), rows, 1) // any fault is met again, and reported then
+	if t.header[0] == "" {
+		if err := checkRowNumbers(c.samples[0]); err != nil {
+			return err
+		}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.found == nil {
@@ -122,11 +130,33 @@ func (d *Documents) chooseTypes(t *table, rows []byte, note func(string)) error 
 			}
 		}
 		c.types, c.stated = append(c.types, d.found[name]), append(c.stated, isStated)
+		if t.quotesText && c.keepsNA(i) && bytes.Contains(rows, []byte("NA")) {
+			note(fmt.Sprintf("NA is text in the column %.80q, which --type says is text and which has no quotes", c.names[i]))
+		}
 	}
 	if c.samples = nil; len(chosen) > 0 {
 		note("the first rows give these types, which --type changes: " + strings.Join(chosen, " "))
 	}
 	return nil
+}
+
+// checkRowNumbers refuses the first cells of an unnamed column unless they count the rows, from 0 or from 1.
+func checkRowNumbers(cells []string) error {
+	first := 0
+	if len(cells) > 0 && cells[0] == "1" {
+		first = 1
+	}
+	for i, cell := range cells {
+		if cell != strconv.Itoa(first+i) {
+			return errNotRowNumber(cell)
+		}
+	}
+	return nil
+}
+
+func errNotRowNumber(cell string) error {
+	return fmt.Errorf("the first column has no name, and %.40q is not its row's number; name it in the header, "+
+		"or leave it out with index=False in pandas or row.names=FALSE in R", cell)
 }
 
 // add makes a row of a record.
@@ -192,12 +222,32 @@ func hasBareText(lines []byte) bool {
 }
 
 // markNulls puts null for each empty cell that was written without quotes. Among quoted text, so it does for R's bare NA.
-func (t *table) markNulls(record []string, quoted func(cell int) bool) {
+func (t *table) markNulls(record []string, quoted func(cell int) bool) error {
+	c := t.documents
 	for i, cell := range record {
-		if (cell == "" || cell == "NA" && t.quotesText) && !quoted(i) {
-			record[i] = null
+		switch {
+		case cell == "":
+			if !quoted(i) {
+				record[i] = null
+			}
+		case !t.quotesText || i >= len(c.names):
+		case cell == "NA" && !quoted(i):
+			if c.samples != nil || !c.keepsNA(i) {
+				record[i] = null
+			}
+		case c.samples != nil:
+			c.quoted[i] = c.quoted[i] || quoted(i)
+		case c.types[i] == "" && c.names[i] != "" && !quoted(i) && typeOf([]string{cell}) == StringCells:
+			return fmt.Errorf("%q has the text %.40q without quotes, so an NA there may or may not be null; pass %s to store both as text",
+				c.names[i], cell, text.Command("--type", fmt.Sprintf("%s=%s", c.names[i], StringCells)))
 		}
 	}
+	return nil
+}
+
+// keepsNA reports whether a bare NA is text in a column. It is if the user says so, and the column does not quote its other text.
+func (c *documentColumns) keepsNA(i int) bool {
+	return c.stated[i] && c.types[i] == StringCells && !c.quoted[i]
 }
 
 // fromObject makes a row of a JSON object, which keeps its bytes unless it has several lines.

@@ -33,8 +33,11 @@ const nullFolder = "__HIVE_DEFAULT_PARTITION__"
 
 var folderName = regexp.MustCompile(`^([^=]+)=(.*)$`)
 
-// PartitionOf reads the folders that directly hold a file, as far as its path names them.
+// PartitionOf reads the folders that directly hold a file, however its path is written. The path "-" is no file's.
 func PartitionOf(path string) (p Partition) {
+	if whole, err := filepath.Abs(path); err == nil && path != "-" {
+		path = whole
+	}
 	for _, folder := range slices.Backward(strings.Split(filepath.Dir(path), string(filepath.Separator))) {
 		match := folderName.FindStringSubmatch(folder)
 		if match == nil {

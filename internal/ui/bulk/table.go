@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -81,11 +82,11 @@ func (t *table) parseLine(c *chunk, line []byte, number int) error {
 	if err == nil && len(record) >= t.width && (len(record) > 1 || !footer.MatchString(record[0])) {
 		err = t.checkLineEnd(line)
 	}
+	if err == nil && t.documents != nil && t.format != Copy {
+		err = t.markNulls(record, func(int) bool { return false })
+	}
 	if err != nil {
 		return err
-	}
-	if t.documents != nil && t.format != Copy {
-		t.markNulls(record, func(int) bool { return false })
 	}
 	return t.parseRecord(c, record, number)
 }
@@ -108,7 +109,7 @@ func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 			restoreReturns(record, raw)
 		}
 		if t.documents != nil {
-			t.markNulls(record, func(cell int) bool {
+			err = t.markNulls(record, func(cell int) bool {
 				line, column := records.FieldPos(cell)
 				for ; atLine < line; atLine++ {
 					lineStart += bytes.IndexByte(text[lineStart:], '\n') + 1
@@ -117,7 +118,7 @@ func (t *table) parseCSV(c *chunk, text []byte, first int) error {
 			})
 		}
 		line, _ := records.FieldPos(0)
-		if err = t.checkRecordEnds(record, raw); err == nil {
+		if err = cmp.Or(t.checkRecordEnds(record, raw), err); err == nil {
 			err = t.parseRecord(c, record, first+line-1)
 		}
 		if err != nil {
@@ -148,7 +149,7 @@ func (t *table) parseRecord(c *chunk, record []string, line int) (err error) {
 	}
 	for i, cell := range record {
 		if i == 0 && t.header[0] == "" && t.documents != nil && cell != null && strings.Trim(cell, "0123456789") != "" {
-			return fmt.Errorf("the first column has no name, and %.40q is not a row's number; name it in the header", cell)
+			return errNotRowNumber(cell)
 		}
 		if cell != "" && cell != null && i > 0 && (i >= len(t.header) || t.header[i] == "") || i >= len(t.header) && t.format != CSV {
 			return fmt.Errorf("field %d has no name in the header; a value with %q in it needs CSV, and double quotes", i+1, t.delimiter)
