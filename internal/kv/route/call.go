@@ -93,6 +93,8 @@ type call struct {
 
 	timeouts, backoffs, stales int
 	causes                     []cause
+	// metGateway says that the last answer of a round, even a refusal, came through one.
+	metGateway bool
 }
 
 // cause is the latest reason why a target did not serve the call.

@@ -33,7 +33,7 @@ func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error)
 	for c.timeLeft() > 0 {
 		if resp, err := c.round(false); resp != nil || err != nil {
 			// A client that has named no key has made no lookup. It needs the nodes' addresses in case its gateway dies.
-			if resp.GetGateway() && req.GetLookup() == nil && len(*r.dir.nodes.Load()) == 0 {
+			if c.metGateway && req.GetLookup() == nil && len(*r.dir.nodes.Load()) == 0 {
 				r.lookup(c.ctx, &pb.Lookup{}, false)
 			}
 			return resp, err
@@ -73,6 +73,7 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		if resp.Error.GetCode() == pb.Code_STALE {
 			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 		}
+		c.metGateway = resp.Gateway
 		if c.notePlanner(to, resp); resp.Error == nil {
 			if !anyone && (to.node == 0 || to.node != c.r.cfg.Self) {
 				c.favour(to)
