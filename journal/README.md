@@ -26,6 +26,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 
 ## Rewinds and repairs
 
+- [rounds-that-converge](rounds-that-converge.md): A model of the rounds and the fence, and a design, not yet built, by which every repair commits under traffic.
 - [adds-say-what-they-reverse](adds-say-what-they-reverse.md): Why no add is taken back twice, and what became of the rule over the jobs' records.
 - [rules-of-counters-in-the-ranges](rules-of-counters-in-the-ranges.md): Why ranges log the declaration, which other settings an old disk could forget, and how a recovery holds counters.
 - [safe-advice](safe-advice.md): An offer chooses only the known damage, and a claim about loss comes from a count.

@@ -11,3 +11,5 @@
 **Cost.** One round trip in such a client's first call.
 
 **Test.** `TestClientThatHasNamedNoKeyOutlivesItsGateway`.
+
+**What the first fix missed.** It looked only at successes. An independent test found that a client whose one answer was "not found" still died with its gateway. A refusal now counts too, as `TestClientThatHasOnlyBeenRefusedOutlivesItsGateway` shows.

@@ -18,6 +18,9 @@ func (g *oneGateway) Send(address string, req *pb.Request, done func(*pb.Respons
 			resp.GetLookup().Nodes = []*pb.Node{{Id: 1, Address: "node"}}
 		}
 	}
+	if req.GetGetRewind() != nil {
+		resp.Error = &pb.Error{Code: pb.Code_NOT_FOUND}
+	}
 	if resp.Gateway && g.dead {
 		resp = refuse(pb.Code_UNREACHABLE)
 	}
@@ -31,6 +34,17 @@ func TestClientThatHasNamedNoKeyOutlivesItsGateway(t *testing.T) {
 		for _, gateway.dead = range []bool{false, true} {
 			_, err := f.r.Any(f.ctx, &pb.Request{Op: &pb.Request_Now{Now: &pb.Now{}}})
 			f.succeeds(err)
+		}
+	})
+}
+
+func TestClientThatHasOnlyBeenRefusedOutlivesItsGateway(t *testing.T) {
+	run(t, 1, 1, func(f *fake) {
+		gateway := new(oneGateway)
+		f.r = New(Config{Runtime: f.rt, Network: gateway, Seeds: []string{"gateway"}, Timeout: f.r.cfg.Timeout})
+		for _, gateway.dead = range []bool{false, true} {
+			_, err := f.r.Any(f.ctx, &pb.Request{Op: &pb.Request_GetRewind{GetRewind: &pb.GetRewind{Id: 1}}})
+			f.fails(err, pb.Code_NOT_FOUND)
 		}
 	})
 }
