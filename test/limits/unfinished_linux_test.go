@@ -86,3 +86,34 @@ func TestFixThatDoesNotFitKeepsTheDisksFull(t *testing.T) {
 	_, err = r.CancelRewind(t.Context(), job.ID)
 	r.must(errors.Join(err, r.takesAPut(time.Minute)))
 }
+
+func TestIndexesOfDeletedRowsKeepTheDisksFull(t *testing.T) {
+	const perBatch = 1000
+	r := newRig(t, devcluster.Options{Dir: smallDisks(t, 3, 700*mib), NodeArgs: withMemory(leastMemory)})
+	_, err := r.Configure(t.Context(), client.Settings{Retention: 5 * time.Second})
+	r.must(err)
+	for i, on := range []string{"[value.a, value.b]", "[value.b, value.a]", "[value.a, value.b, key]"} {
+		r.must(client.IndexesOf(r.Client).Add(t.Context(), client.IndexSettings{Name: fmt.Sprint("index", i), Spans: allRows, On: on}))
+	}
+	var verdict error
+	for turn, next, deleted := 0, 0, 0; turn < 4 && verdict == nil; turn++ {
+		for err = nil; err == nil; next += perBatch {
+			_, err = r.Batch(t.Context(), many(perBatch, func(i int) client.Write {
+				key := row(next + i)
+				return client.Put([]byte(key), fmt.Appendf(nil, `{"a":"%x","b":"%x"}`, valueOf(key, 1, 100), valueOf(key, 2, 100)))
+			}))
+		}
+		if !errors.Is(err, client.ErrDiskFull) {
+			t.Fatal(err)
+		}
+		for ; deleted < next; deleted += 20 * perBatch {
+			span := client.Span{Start: []byte(row(deleted)), End: []byte(row(deleted + 20*perBatch))}
+			_, err = r.Txn(t.Context(), client.Txn{Then: []client.Write{client.DeleteSpan(span)}})
+			r.must(err)
+		}
+		next = deleted
+		time.Sleep(15 * time.Second)
+		verdict = r.takesAPut(time.Minute)
+	}
+	knownbug.Shows(t, "is full", verdict)
+}
