@@ -16,7 +16,7 @@ import (
 // The first run finds that it still has its tickets, and then stalls until another has finished and a rewind has begun.
 func TestStalledRecoveryCancelsALaterRewind(t *testing.T) {
 	inLab(t, func(l *lab) {
-		c, dead, key := l.atRest()
+		_, dead, key := l.atRest()
 		lost := dead.Voters[:2]
 		l.stop(l.machinesOf(lost)...)
 		l.driver.Sleep(5 * time.Second)
@@ -36,7 +36,7 @@ func TestStalledRecoveryCancelsALaterRewind(t *testing.T) {
 		}
 		l.asSoonAs(func() bool { return checked })
 		l.driver.Sleep(time.Second)
-		c = l.client(running[0])
+		c := l.client(running[0])
 		l.recover(c, client.RecoverOptions{Lost: lost})
 
 		good := l.put(c, key, "good")
