@@ -129,6 +129,9 @@ func onlyCheck(resp *pb.Response, err error) (Check, error) {
 // freezing it changes those, and passes the check to the caller. With other keys or another rule, the name gives ErrConflict.
 func (cs Checks) Add(ctx context.Context, s CheckSettings) (Check, error) {
 	c, err := s.message()
+	if err == nil {
+		err = cs.checkVersion(ctx, c)
+	}
 	if err != nil {
 		return Check{}, err
 	}

@@ -27,3 +27,4 @@ A check judges both sides of a change on one node, and stores no results.
 ## During an upgrade
 
 A node of 0.6.0 has no result for a date, and a scan says so. But a new check would take that for a break, and a fix would write other text in some ranges. So a new check or fix that reads times, writes amounts as strings or puts back a whole value waits for cluster version 7.
+The gate was at first only in the node that takes the request, and [an older node let such a fix through](bugs/older-node-let-a-gated-fix-through.md).

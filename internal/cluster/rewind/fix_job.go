@@ -197,7 +197,7 @@ func (j *Jobs) checkFix(ctx context.Context, f *pb.Fix) error {
 		}
 	}
 	if !j.cfg.Policy().Allows(pb.GateExpressions) && f.Job == 0 && query.SetNeedsGate(f.GetSet()) {
-		if err := j.cfg.Meta.Require(ctx, pb.GateExpressions, "a fix that reads times, writes numbers as strings or puts back a whole value"); err != nil {
+		if err := j.cfg.Meta.Require(ctx, pb.GateExpressions, "a fix that reads times, writes amounts as strings or puts back a whole value"); err != nil {
 			return err
 		}
 	}

@@ -155,6 +155,8 @@ func (r *Replica) read(q *Request, at int64, current bool) (answered bool) {
 		}
 	}
 	page, limits := &pb.Page{Spans: p.Spans, At: at, Limit: p.Limit, Query: p.Query}, r.env.PageLimits
+	// A node that has yet to learn the cluster version allows neither.
+	limits.BesideOlderNodes = r.env.Window.Policy.Allows(pb.GateFix) && !r.env.Window.Policy.Allows(pb.GateExpressions)
 	erased := r.Eraser.hideErased(page)
 	if len(page.Spans) == 0 || r.Changes.hasNothingFor(p) {
 		return q.reply(pageResponse(page, &pb.PageResult{At: at}, erased))

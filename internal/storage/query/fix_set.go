@@ -41,8 +41,10 @@ func SetNeedsGate(set *pb.FixSet) bool {
 		return false
 	}
 	s, err := compileSet(set)
-	return err == nil && (s.where.NeedsGate() || s.assignments.NeedsGate())
+	return err == nil && s.needsGate()
 }
+
+func (s *setter) needsGate() bool { return s.where.NeedsGate() || s.assignments.NeedsGate() }
 
 func compileSet(set *pb.FixSet) (s *setter, err error) {
 	s = new(setter)
@@ -58,10 +60,15 @@ func compileSet(set *pb.FixSet) (s *setter, err error) {
 
 func (p *page) newSetter(q *pb.FixQuery, set *pb.FixSet) (*setter, error) {
 	s, err := compileSet(set)
-	if err == nil {
-		s.page, s.query, s.row.Yield = p, q, p.reader.Yield
+	if err != nil {
+		return nil, err
+	} else if p.BesideOlderNodes && s.needsGate() {
+		// An older node has accepted the fix. It must fail and not wait, or it could keep what such a node has computed meanwhile.
+		return nil, pb.Errorf(pb.Code_INVALID, "a fix that reads times, writes amounts as strings or puts back a whole value needs cluster version %d, "+
+			"since nodes of two releases would compute it differently; finish the upgrade, and run it again", pb.GateExpressions)
 	}
-	return s, err
+	s.page, s.query, s.row.Yield = p, q, p.reader.Yield
+	return s, nil
 }
 
 func (s *setter) exhausted() bool { return s.row.Spent()/exprStepsPerWork > s.Work }

@@ -24,6 +24,8 @@ type Limits struct {
 	Audit bool
 	// Erased is the set of keys that a page of chains keeps out of its summary, which users see.
 	Erased []*pb.Span
+	// BesideOlderNodes says that other ranges may be read by a node from before pb.GateExpressions.
+	BesideOlderNodes bool
 }
 
 // NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.
