@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -15,7 +16,7 @@ type Break struct {
 	// Transaction is not given for a rewind, or a batch of unrelated writes.
 	Transaction TransactionID
 	Tag, User   string
-	// Key is the row's. Reason says why it could not be judged, and is empty if it just failed.
+	// Key is the row's. Reason says why it could not be judged, and is empty if it just failed. For a sum it says why this may be a mend.
 	Key    []byte
 	Reason string
 	// Group is in JSON, and Amount is what the transaction added to its sum, as an exact decimal.
@@ -90,37 +91,66 @@ func (cs Checks) Breaks(ctx context.Context, name string, opts BreakOptions) ite
 	}
 }
 
-// Narrow returns a plan that chooses, of the transactions that the given one does, only those that Breaks lists for a check.
+// Narrow returns a plan that chooses, of the transactions that the given one does, only those whose breaks of a check nobody has mended.
 // It puts their ids in Filter.List, so the repair takes back none that the check judges later. If none is left, the error is ErrNotFound.
+// It is ErrConflict if later writes have built on a break, so that taking it back may not help, or if that would delete rows under a Require.
 func (cs Checks) Narrow(ctx context.Context, name string, plan RewindPlan) (RewindPlan, error) {
 	if plan.Undo != 0 || plan.Filter.ByID() {
 		return RewindPlan{}, errorf(ErrInvalid, "a check's breaks cannot be chosen in an undo, or among named transactions")
 	}
-	opts := BreakOptions{From: plan.To, Until: plan.Filter.Until, Tag: plan.Filter.onlyTag()}
-	var ids []TransactionID
-	for b, err := range cs.Breaks(ctx, name, opts) {
-		if err != nil {
-			return RewindPlan{}, err
-		} else if !plan.Filter.Matches(b.Tag, b.User, b.At) {
-			continue
-		}
-		id, err := b.id()
-		if err != nil {
-			return RewindPlan{}, err
-		} else if len(ids) > 0 && ids[len(ids)-1] == id {
-			continue
-		} else if ids = append(ids, id); len(ids) > MaxListedTransactions {
-			break
-		}
+	c, err := cs.Get(ctx, name)
+	if err != nil {
+		return RewindPlan{}, err
 	}
-	if len(ids) == 0 {
-		return RewindPlan{}, errorf(ErrNotFound, "none of those writes has broken the check %q since it was last cleared", name)
+	ids, err := cs.damagers(ctx, c, plan)
+	if err != nil {
+		return RewindPlan{}, err
 	}
 	list, err := NewTransactionList(ids)
 	if plan.Filter.List = list; err != nil { // the given plan would take back too much
 		plan = RewindPlan{}
 	}
 	return plan, err
+}
+
+// damagers returns the transactions that a plan chooses, and whose breaks are still damage.
+func (cs Checks) damagers(ctx context.Context, c Check, plan RewindPlan) (ids []TransactionID, _ error) {
+	var breaks []Break
+	commits := 0
+	for b, err := range cs.Breaks(ctx, c.Name, BreakOptions{From: plan.To, Until: min(cmp.Or(plan.Filter.Until, c.Checked), c.Checked), Tag: plan.Filter.onlyTag()}) {
+		if err != nil {
+			return nil, err
+		} else if !plan.Filter.Matches(b.Tag, b.User, b.At) {
+			continue
+		} else if len(breaks) == 0 || breaks[len(breaks)-1].commit != b.commit {
+			commits++
+		}
+		if breaks = append(breaks, b); commits > MaxListedTransactions {
+			return nil, errorf(ErrLimit, "over %d transactions have broken the check %q; choose them by their tag", MaxListedTransactions, c.Name)
+		}
+	}
+	if len(breaks) == 0 {
+		return nil, errorf(ErrNotFound, "none of those writes has broken the check %q since it was last cleared", c.Name)
+	}
+	damage, err := cs.damageIn(ctx, c, breaks)
+	if err != nil {
+		return nil, err
+	} else if len(damage) == 0 {
+		return nil, errorf(ErrNotFound, "all that those writes broke has been mended since")
+	}
+	seen := map[TransactionID]bool{}
+	for _, b := range damage {
+		id, err := b.id()
+		if err != nil {
+			return nil, err
+		} else if !seen[id] {
+			ids, seen[id] = append(ids, id), true
+		}
+	}
+	if c.Require != "" {
+		err = cs.refuseCreations(ctx, c, plan.Filter, damage[0].At-1, seen)
+	}
+	return ids, err
 }
 
 // id returns what a repair must choose to take the break back.

@@ -8,6 +8,7 @@
 2. **A claim about loss comes from a count, or is not made.** The offer to discard and the printed restore have one. The other offers say only what they do, and their own previews say the rest.
 3. **A list that may be cut is never the basis of a repair.** A search for advice either answers whole or refuses.
 4. **A command runs as it stands.** The exceptions are an expression, which only a person can supply, and over 500 spans that came from no file. The line then says so.
+5. **A break is taken back only while it is still the damage.** [What happened to its row or group since](bugs/check-advice-ignored-later-writes.md) decides that.
 
 Previewing every offer before printing it would allow a claim for each. It was not built: a fix's preview takes as long as reading all its rows, and most offers are never taken.
 

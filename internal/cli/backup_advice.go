@@ -173,13 +173,18 @@ func waysToName(spans []client.Span) (ways [][]client.Span) {
 }
 
 // oneByOne returns a restore for each deletion, newest first, or "" if they are too many or too large to print.
+// It does so too if two overlap, since the restore of the earlier would leave the keys that the later has deleted again.
 func (s backupSearch) oneByOne(ctx context.Context, damage []client.Version) (commands string) {
 	if len(damage) > briefSpans {
 		return ""
 	}
+	var all []client.Span
 	for _, d := range slices.Backward(damage) {
 		written, err := s.Written(ctx, d.Transaction)
 		if err != nil || len(written) == 0 {
+			return ""
+		}
+		if all = append(all, written...); anyOverlap(all) {
 			return ""
 		}
 		ways := waysToName(written)
@@ -193,6 +198,17 @@ func (s backupSearch) oneByOne(ctx context.Context, damage []client.Version) (co
 		commands += "\n  " + s.restoreCommand(ways[i], d.At, d.At)
 	}
 	return commands
+}
+
+// anyOverlap sorts some spans, and reports whether two of them share a key.
+func anyOverlap(spans []client.Span) bool {
+	slices.SortFunc(spans, func(x, y client.Span) int { return bytes.Compare(x.Start, y.Start) })
+	for i := 1; i < len(spans); i++ {
+		if end := spans[i-1].End; len(end) == 0 || bytes.Compare(spans[i].Start, end) < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (s backupSearch) inWindow(ctx context.Context, at client.Timestamp) bool {

@@ -130,7 +130,9 @@ func (a checkCommands) offerRepair(c client.Check, repair view.CheckRepair) {
 	if repair.OnlyBreaks {
 		only = []string{"--breaks-of", c.Name}
 	}
-	if repair.Rewind {
+	if repair.Withheld {
+		a.printf("%s:\n  %s", text.Message(repair.Why), a.commandOn(c.Name, "check", "breaks"))
+	} else if repair.Rewind {
 		a.printf("%s:\n  %s", repair.Why, a.repairs().previewCommand(repair.Plan.Choice(), only...))
 	} else {
 		a.repairs().offerFix(repair.FixAlternative, only...)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -78,6 +79,8 @@ func (a repairCommands) chooseBreaks(ctx context.Context, plan *client.RewindPla
 	*plan, err = client.ChecksOf(a.client).Narrow(ctx, check, *plan)
 	if progress.stop(); err == nil {
 		a.notef("The check has found %s so far. Any that it finds later will stay.", text.Count(plan.Filter.List.Len(), "such transaction"))
+	} else if errors.Is(err, client.ErrConflict) {
+		return fmt.Errorf("%w\nNothing was changed. Look at the breaks, and give those to take back to --transactions-from:\n  %s", err, a.commandOn(check, "check", "breaks"))
 	}
 	return err
 }

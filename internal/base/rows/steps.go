@@ -2,6 +2,7 @@ package rows
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/apd/v3"
 
@@ -11,10 +12,13 @@ import (
 
 // Steps adds up a check's amounts by commit and group.
 type Steps struct {
-	byID map[stepID]*step
+	byID    map[stepID]*step
+	excused map[stepID]bool
 	// Bytes is about how much memory they take.
 	Bytes int
 }
+
+const stepBytes = 320
 
 type stepID struct {
 	pb.CommitKey
@@ -28,7 +32,6 @@ type step struct {
 
 // Add adds an amount to the step that b names. It may keep b.
 func (s *Steps) Add(b *pb.Break, amount *apd.Decimal) {
-	const stepBytes = 320
 	id := stepID{b.Commit(), b.Group}
 	sum := s.byID[id]
 	if sum == nil {
@@ -41,9 +44,22 @@ func (s *Steps) Add(b *pb.Break, amount *apd.Decimal) {
 	decimal.Add(&sum.amount, amount)
 }
 
-// Left returns, in order, the steps that have not cancelled.
+// Excuse notes that a commit gave a group the amount of a row that had none. Without a group, it covers all of the commit's.
+func (s *Steps) Excuse(b *pb.Break) {
+	if s.excused == nil {
+		s.excused = map[stepID]bool{}
+	}
+	if id := (stepID{b.Commit(), strings.Clone(b.Group)}); !s.excused[id] {
+		s.excused[id], s.Bytes = true, s.Bytes+stepBytes/4+len(b.Group)
+	}
+}
+
+// Left returns, in order, the steps that have not cancelled. Those that are excused have a Reason.
 func (s *Steps) Left() (left []*pb.Break) {
-	for _, sum := range s.byID {
+	for id, sum := range s.byID {
+		if s.excused[id] || s.excused[stepID{CommitKey: id.CommitKey}] {
+			sum.Reason = "the transaction replaced a row that could not be judged"
+		}
 		if !sum.amount.IsZero() {
 			sum.Amount, left = decimal.Format(&sum.amount), append(left, sum.Break)
 		}

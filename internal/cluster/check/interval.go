@@ -125,6 +125,9 @@ func (w *interval) imbalances(ctx context.Context, buckets []uint32, take func([
 	}
 	var sum rows.Steps
 	err := w.read(ctx, w.check.Spans, q, func(page *pb.PageResult) error {
+		for _, b := range page.Findings.GetExcuses() {
+			sum.Excuse(b)
+		}
 		for _, b := range page.Findings.GetSteps() {
 			amount, err := amountOf(b)
 			if err != nil {

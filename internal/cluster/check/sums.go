@@ -59,7 +59,7 @@ func (l *ledger) judge(steps []*pb.Break) error {
 			return err
 		case l.before != nil && !worse:
 			t.Mends = 1
-		case l.before == nil:
+		case l.before == nil || b.Reason != "": // the other side of a mended row may have yet to be mended
 			t.Breaks, t.Unsure = 1, 1
 		default:
 			t.Breaks = 1

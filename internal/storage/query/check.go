@@ -234,6 +234,11 @@ func (c *checkPage) judgeChange(at *mvcc.Cursor, key []byte, ch *change, v mvcc.
 	}
 	switch {
 	case c.before.broken: // whoever writes a row that was broken already is not to blame for the row
+		for i := range c.after.entries {
+			if len(c.query.ListBuckets) > 0 {
+				c.list(&c.lists.Excuses, &pb.Break{At: ch.At, Client: ch.Client, Sequence: ch.Sequence, Group: string(c.after.entries[i].group)})
+			}
+		}
 	case c.after.broken && c.query.ListRows:
 		b := ch.asBreak()
 		b.Key, b.Reason = bytes.Clone(key), reason

@@ -101,7 +101,11 @@ func (v *visit) repairsOf(c client.Check, card *checkCard) (all []alternative) {
 		}
 		first := len(all)
 		for _, repair := range view.RepairsOfBreaks(v.ctx, v.db, c, w) {
-			all = append(all, alternative{repair.Why, repairLink(c, repair)})
+			offer := alternative{repair.Why, card.Breaks}
+			if !repair.Withheld {
+				offer.Link = repairLink(c, repair)
+			}
+			all = append(all, offer)
 		}
 		card.Writers[i].Repair = all[first].Link
 	}

@@ -2,6 +2,7 @@ package view
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ebbkv/ebb/client"
@@ -16,6 +17,8 @@ type CheckRepair struct {
 	Rewind bool
 	// OnlyBreaks says that Checks.Narrow must first narrow the plan. Without that it would choose the writer's sound writes too.
 	OnlyBreaks bool
+	// Withheld says that there is no plan. Why gives the reason, and the user must look at the writer's breaks.
+	Withheld bool
 }
 
 // RepairsOfBreaks returns the repairs of what a writer has done to a check, the likeliest first. The writer must be no repair itself.
@@ -28,20 +31,25 @@ func RepairsOfBreaks(ctx context.Context, db *client.Client, c client.Check, w c
 	}
 	breaks, set := since, since
 	breaks.To, set.Spans, set.Set = 0, c.Spans, &client.Set{Where: "!(" + c.Require + ")"}
-	switch {
-	case c.Require == "" && !w.FirstTransaction.Given():
-		why := "The writes of %s came in batches, so those that broke it cannot be chosen. This takes back ALL its writes since its first break, sound ones too"
-		return []CheckRepair{{FixAlternative{fmt.Sprintf(why, tag), since}, true, false}}
-	case c.Require == "":
-		return []CheckRepair{{FixAlternative{fmt.Sprintf("Take back the transactions of %s whose amounts did not cancel", tag), breaks}, true, true}}
-	case createdFirstBreak(ctx, db, c, w): // such rows have no earlier value to go back to, and a revert would delete them
-		return []CheckRepair{{FixAlternative{tag + " created rows that were wrong from the start. Compute their right values", set}, false, false}}
+	back := CheckRepair{FixAlternative: FixAlternative{fmt.Sprintf("Take back the transactions of %s that have left a sum unbalanced", tag), breaks}, Rewind: true, OnlyBreaks: true}
+	compute := CheckRepair{FixAlternative: FixAlternative{"If they also made changes that must stay, or the earlier values are not right either, compute the right ones", set}}
+	if c.Require != "" {
+		if createdFirstBreak(ctx, db, c, w) { // such rows have no earlier value to go back to
+			compute.Why = tag + " created rows that were wrong from the start. Compute their right values"
+			return []CheckRepair{compute}
+		}
+		back.Why, back.Rewind, back.Plan.Revert = fmt.Sprintf("Revert the transactions with which %s broke it, each whole", tag), false, new(client.Revert)
 	}
-	breaks.Revert = new(client.Revert)
-	return []CheckRepair{
-		{FixAlternative{fmt.Sprintf("Revert the transactions with which %s broke it, each whole", tag), breaks}, false, true},
-		{FixAlternative{"If they also made changes that must stay, or the earlier values are not right either, compute the right ones", set}, false, false},
+	// If time runs out the offer stands, since it makes the same test when it is taken.
+	_, err := client.ChecksOf(db).Narrow(ctx, c.Name, since.Choice())
+	if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
+		back = CheckRepair{FixAlternative: FixAlternative{Why: fmt.Sprintf("Taking back the breaks of %s is not offered, since %v. Look at them", tag, err)}, Withheld: true}
+		compute.Why = "For the rows that still fail, compute the right values"
 	}
+	if c.Require == "" {
+		return []CheckRepair{back}
+	}
+	return []CheckRepair{back, compute}
 }
 
 // Repairable returns all the keys that the user may repair. If it may repair none, or that cannot be told, it returns every key.

@@ -1,0 +1,75 @@
+//go:build integration
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ebbkv/ebb/internal/harness/devcluster"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
+)
+
+func (s *shell) awaitJudged(name string) {
+	s.t.Helper()
+	s.eventually(fmt.Sprintf(`test "$(ebb check show %s --json | grep -o '"checked":"[0-9]*' | tr -dc 0-9)" -ge %s`, name, s.now()))
+}
+
+func TestRevertOfBreaksChoosesOnlyWhatItMends(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run(`for k in 1 2 3 4; do ebb put i/$k '{"a":1,"b":1}'; done; ebb check add same --prefix i/ --require 'value.a == value.b'`)
+	s.run(`ebb put i/1 '{"a":2,"b":1}' --tag steps; ebb put i/1 '{"a":2,"b":2}' --tag steps; ebb put i/2 '{"a":2,"b":1}' --tag steps; ebb put i/2 '{"a":2,"b":1,"c":1}'`)
+	s.run(`ebb put i/3 '{"a":2,"b":1}' --tag twice; ebb put i/3 '{"a":2,"b":0}' --tag twice; ebb put i/4 '{"a":2,"b":1}' --tag maker; ebb put i/5 '{"a":2,"b":1}' --tag maker`)
+	s.awaitJudged("same")
+	s.exits(1, "ebb fix --revert --all --only-tag twice --breaks-of same --yes").says("i/3 has changed again", "ebb check breaks same")
+	s.exits(1, "ebb fix --revert --all --only-tag maker --breaks-of same --yes").says("would delete them")
+	s.run("ebb fix --revert --all --only-tag steps --breaks-of same --yes")
+	s.run("ebb scan --prefix i/ --where 'value.a == value.b' --json").has("value", `{"a":2,"b":2} {"a":1,"b":1,"c":1}`)
+}
+
+func TestRewindOfBreaksKeepsWhatIsMended(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb put a/1 5; ebb check add books --zero-by 'key.substring(2)' --term a/=value --term b/=-value")
+	s.run("ebb put b/1 5 --tag v2; ebb put a/2 5 --tag v2; ebb put b/2 5; ebb put a/3 5 --tag v2; ebb put a/4 5 --tag v3; ebb put b/4 3")
+	s.awaitJudged("books")
+	s.exits(1, "ebb rewind --all --only-tag v3 --breaks-of books --yes").says("partly mended")
+	s.run("ebb rewind --all --only-tag v2 --breaks-of books --yes")
+	s.run("ebb scan --all --json").has("key", "a/1 a/2 a/4 b/1 b/2 b/4")
+}
+
+func TestCheckOfSumsSparesWhoeverMendsUnjudgedRows(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb check add books --term a/=value --term b/=-value --freeze-after 1; ebb txn put a/1 x put b/1 x; ebb put a/1 7 --tag mender")
+	s.awaitJudged("books")
+	s.run("ebb put a/2 1 --tag bad; %s", awaitCheck("books", "check/books/bad"))
+	s.run("ebb put b/1 7 --tag mender")
+}
+
+func TestPrintedRestoreBringsBackDeletionsThatOverlap(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
+	s.run("ebb txn put w/1 x put w/2 x; ebb backup start $ROOT/b --every 1s; ebb backup run $ROOT/b")
+	s.run("ebb txn --tag script del-prefix w/; ebb put w/9 new; ebb txn --tag script del-prefix w/; ebb backup run $ROOT/b")
+	s.forgetAll()
+	_, advice, _ := strings.Cut(s.run("ebb backup run $ROOT/b; ebb activity --prefix w/ --backup $ROOT/b").stdout, "If the damage is")
+	s.follow(result{t: t, stdout: advice}, "restore")
+	s.run("ebb scan --all --json").has("key", "w/1 w/2")
+}
+
+func TestScriptOfSingleDeletesGetsNoRestore(t *testing.T) {
+	t.Parallel()
+	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
+	s.run("ebb txn put w/1 x put w/2 x; ebb backup start $ROOT/b --every 1s; ebb backup run $ROOT/b")
+	s.run("ebb del w/1 --tag script; ebb del w/2 --tag script; ebb backup run $ROOT/b")
+	s.forgetAll()
+	var verdict error
+	if listing := s.run("ebb history w/1 --backup $ROOT/b 2>&1").suggested("ebb activity"); !strings.Contains(s.run("%s", listing).stdout, "ebb restore") {
+		verdict = errors.New("no restore is printed")
+	}
+	knownbug.Shows(t, "no restore", verdict)
+}
