@@ -180,7 +180,7 @@ type CheckFindings struct {
 	Rows         []*Break `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
 	// What one commit added to one group, within the page. A scan's have no commit.
 	Steps []*Break `protobuf:"bytes,5,rep,name=steps,proto3" json:"steps,omitempty"`
-	// The answer to only_commits. A node of release 0.6.0 lists others here too, which are ignored.
+	// The answer to only_commits. Beside steps, those that replaced a row which could not be judged; release 0.6.0 gives no group.
 	Excuses []*Break `protobuf:"bytes,6,rep,name=excuses,proto3" json:"excuses,omitempty"`
 	// In a scan, the rows that break the rule or cannot be judged.
 	Broken        uint64 `protobuf:"varint,7,opt,name=broken,proto3" json:"broken,omitempty"`
