@@ -100,8 +100,8 @@ func TestAScriptsDeletionsAreRestoredWithoutLosingAWriteBetweenThem(t *testing.T
 	s.run("ebb txn --tag v1 put a/1 x put a/2 x put b/1 x put b/2 x; ebb backup start $ROOT/b --every 1s; ebb backup run $ROOT/b")
 	s.run("ebb txn del-prefix a/; ebb put b/3 paid --tag v1; ebb txn del-prefix b/")
 	s.forgetAll()
-	together := s.run("ebb backup run $ROOT/b; ebb history a/1 --backup $ROOT/b").says("1 more deletion").suggested("ebb activity")
-	_, apart, _ := strings.Cut(s.run("%s", together).says("would LOSE 1 other write").stdout, "by itself:")
+	together := s.run("ebb backup run $ROOT/b; ebb history a/1 --backup $ROOT/b 2>&1").says("1 more deletion")
+	_, apart, _ := strings.Cut(together.says("would LOSE 1 other write").stdout, "by itself:")
 	s.run("%s", strings.ReplaceAll(apart, "--dry-run", "--yes"))
 	s.run("ebb scan --all --json").has("value", "x x x x paid")
 }

@@ -3,13 +3,11 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 func (s *shell) awaitJudged(name string) {
@@ -61,15 +59,13 @@ func TestPrintedRestoreBringsBackDeletionsThatOverlap(t *testing.T) {
 	s.run("ebb scan --all --json").has("key", "w/1 w/2")
 }
 
-func TestScriptOfSingleDeletesGetsNoRestore(t *testing.T) {
+func TestScriptOfSingleDeletesGetsOneRestore(t *testing.T) {
 	t.Parallel()
 	s, _ := startWithRoot(t, t.TempDir(), devcluster.Options{Nodes: 1})
 	s.run("ebb txn put w/1 x put w/2 x; ebb backup start $ROOT/b --every 1s; ebb backup run $ROOT/b")
 	s.run("ebb del w/1 --tag script; ebb del w/2 --tag script; ebb backup run $ROOT/b")
 	s.forgetAll()
-	var verdict error
-	if listing := s.run("ebb history w/1 --backup $ROOT/b 2>&1").suggested("ebb activity"); !strings.Contains(s.run("%s", listing).stdout, "ebb restore") {
-		verdict = errors.New("no restore is printed")
-	}
-	knownbug.Shows(t, "no restore", verdict)
+	_, advice, _ := strings.Cut(s.run("ebb history w/1 --backup $ROOT/b 2>&1").stdout, "all of those together")
+	s.follow(result{t: t, stdout: advice}, "restore")
+	s.run("ebb scan --all --json").has("key", "w/1 w/2")
 }

@@ -49,14 +49,14 @@ func (s backupSearch) scriptOf(ctx context.Context, spans []client.Span, within 
 	}
 }
 
-// noteNeighbours says if a deletion may be one of several that a script made.
-func (s backupSearch) noteNeighbours(ctx context.Context, deletion client.Version) {
+// noteNeighbours says if a key's deletion may be one of several that a script made, and gives their repair.
+func (s backupSearch) noteNeighbours(ctx context.Context, key []byte, deletion client.Version) {
 	script, err := s.scriptOf(ctx, []client.Span{client.All()}, client.Interval{After: s.From, UpTo: s.To}, deletion)
 	if err != nil {
 		s.notef("%s", unlistedDeletions(err))
 	} else if len(script) > 1 {
-		s.notef("Its writer made %s around then. To list and restore them together:\n  %s", text.Count(len(script)-1, "more deletion"),
-			s.command("activity", "--backup", s.url, "--from", (script[0].At-1).String(), "--to", script[len(script)-1].At.String()))
+		s.notef("Its writer made %s around then, from %s to %s. If the damage is all of those together:\n%s", text.Count(len(script)-1, "more deletion"),
+			s.showTime(script[0].At), s.showTime(script[len(script)-1].At), s.repairOf(ctx, []client.Span{client.Key(key)}, script...))
 	}
 }
 

@@ -92,7 +92,7 @@ func (s backupSearch) history(ctx context.Context, key []byte, opts client.Histo
 		map[bool]string{true: "write", false: "deletion"}[suspect.Exists], s.showTime(suspect.At), view.Writer(suspect.Tag, suspect.User))
 	s.notef("%s", s.repairOf(ctx, []client.Span{client.Key(key)}, suspect))
 	if !suspect.Exists && !s.inWindow(ctx, suspect.At-1) {
-		s.noteNeighbours(ctx, suspect)
+		s.noteNeighbours(ctx, key, suspect)
 	}
 	return nil
 }
