@@ -8,7 +8,9 @@ func init() {
 			{heeding, "return w.On == c.wasOn(i, r.To)", "return false"},
 		}},
 		inRule("an undo brings back what a later rewind chose", heeding, "!w.On && w.At > r.To &&", "false &&"),
-		inRule("a rewind that is undone still rules", planning, "if inForce {", "if inForce || true {"),
+		fault{name: "a rewind that is undone still rules", unit: "TestUndoHeedsAPlainRewindThatWentFurtherBack", unitIn: "harness/sim", edits: []edit{
+			{planning, "if inForce {", "if inForce || true {"},
+		}},
 		fault{name: "an undo misses a ruling inside its fence", unit: "TestUndoHeedsARewindThatCommitsJustBeforeItsFence", unitIn: "harness/sim", edits: []edit{
 			{"cluster/repair/plan.go", "return p.rulings.confirm(ctx, p, commit-1)", "return nil"},
 		}},

@@ -58,9 +58,13 @@ func TestUndoHeedsAPlainRewindThatWentFurtherBack(t *testing.T) {
 		between := o.timeNow()
 		o.commit("payment", client.Add([]byte("c9"), -50))
 		first := o.rewindNow(client.RewindPlan{Spans: owed, To: between})
-		o.rewindNow(client.RewindPlan{Spans: owed, To: beforeBoth})
+		second := o.rewindNow(client.RewindPlan{Spans: owed, To: beforeBoth})
 		if undo := o.rewindNow(client.RewindPlan{Undo: first.ID}); undo.Account.Kept != 1 || undo.Account.Undone != 0 {
 			o.fail("repairs", "the undo's account is %+v", undo.Account)
+		}
+		o.rewindNow(client.RewindPlan{Undo: second.ID})
+		if undo := o.rewindNow(client.RewindPlan{Undo: first.ID}); undo.Account.Kept != 0 || undo.Account.Undone != 1 {
+			o.fail("repairs", "once the later rewind is undone, the undo's account is %+v", undo.Account)
 		}
 	})
 }
