@@ -10,4 +10,6 @@ Ebb refuses writes at 24 sublevels. Pebble compacts by the depth at a key, or at
 
 **Wrong guesses.** A busy machine, a compaction that waited for the budget, and a lost place in Pebble's scheduler. No compaction was running or waiting, and the second run stopped at the same counts.
 
+**Tried, and not yet in.** The engine's upkeep can compact level 0 by hand, a table at a time, when it has many sublevels, its fill factor is under 1 and no compaction runs. With that, the same load wrote 4 million rows in 21 s. That was one run, and it changes when every node compacts, so it waits for the simulator and the benchmarks.
+
 **Test.** `TestAscendingLoadStopsWritesWithNothingToCompact` is expected to fail.
