@@ -76,7 +76,7 @@ func (d *Draft) restOf(ctx context.Context, fix *Rewind) (_ *Draft, replaced int
 		var unlisted int
 		if left, unlisted, err = d.leftBy(ctx, *fix); err != nil {
 			return nil, 0, err
-		} else if rest.partly = d.partly || fix.Fix.Account.Fixed > 0; unlisted > 0 && rest.lost == nil {
+		} else if rest.partly = d.partly || showsCommit(*fix); unlisted > 0 && rest.lost == nil {
 			rest.lost = errorf(ErrConflict, "fix %d left out %d of the draft's transactions that it cannot list, since their keys have been erased", fix.ID, unlisted)
 		}
 	}
@@ -106,14 +106,20 @@ func (d *Draft) leftBy(ctx context.Context, fix Rewind) (left map[int]bool, unli
 			left[position] = true
 		}
 	}
-	unlisted = int(fix.Fix.Account.Kept) - len(left)
+	return left, int(fix.Fix.Account.Kept) - len(left) - repeatedBy(fix), nil
+}
+
+// repeatedBy counts the transactions that a fix has left out because an earlier one had committed them.
+func repeatedBy(fix Rewind) (n int) {
 	for _, r := range fix.Fix.Account.Reasons {
 		if r.Reason == EarlierFix {
-			unlisted -= int(r.Count)
+			n += int(r.Count)
 		}
 	}
-	return left, unlisted, nil
+	return n
 }
+
+func showsCommit(fix Rewind) bool { return fix.Fix.Account.Fixed > 0 || repeatedBy(fix) > 0 }
 
 // redraft fills an empty draft. It runs the waiting steps again, and the silent ones that may now read something else.
 // One that fails goes on waiting, and so do the later ones that clash with it, unless it can never run since its keys are erased.
@@ -198,8 +204,9 @@ func (d *Draft) Commit(ctx context.Context, reason string) (fixes []Rewind, err 
 			if err != nil {
 				return fixes, d.explain(err)
 			} else if idle++; fix.Fix.Account.Fixed > 0 {
-				idle, d.partly = 0, true
+				idle = 0
 			}
+			d.partly = d.partly || showsCommit(ran)
 		}
 		switch {
 		case d.stuck == nil && (fix == nil || fix.Fix.Account.Kept == 0), fix == nil && tried:

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/client"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // deciding drafts a function that reads one key after another, each of which it names by its number.
@@ -188,4 +189,38 @@ func TestDraftHasOneRest(t *testing.T) {
 		s.commitDraft(rest, "[1=b+]")
 	}
 	s.commitDraft(d, "[1=b+]")
+}
+
+func TestCommitOwnsUpToAnEarlierFix(t *testing.T) {
+	t.Parallel()
+	s := newSpace(t, c)
+	d := s.Fixes().Draft()
+	now, err := s.Now(ctx)
+	s.ok(err)
+	s.ok(d.Append(client.DraftTxn{ReadAt: now, Writes: []client.Write{s.putOf(1, "ours")}}))
+	s.writing(d, client.Add(s.key(2), 50))
+	s.set("", map[int]string{1: "theirs"})
+	_, err = s.Fixes().Run(ctx, client.FixPlan{Draft: d})
+	s.ok(err)
+	if _, err = d.Commit(ctx, ""); !strings.Contains(fmt.Sprint(err), "part of the draft") {
+		t.Errorf("the commit ended with %v", err)
+	}
+}
+
+func TestSilentFunctionThatStaysSilentIsRefused(t *testing.T) {
+	t.Parallel()
+	s := newSpace(t, c)
+	d := s.Fixes().Draft()
+	s.deciding(d, func(get func(int) string) ([]client.Write, error) {
+		return []client.Write{s.putOf(1, get(3))}, nil
+	})
+	s.deciding(d, func(get func(int) string) ([]client.Write, error) {
+		get(1)
+		get(2)
+		return nil, nil
+	})
+	s.writing(d, s.putOf(2, "corrected"))
+	s.set("", map[int]string{3: "saved"})
+	_, err := d.Commit(ctx, "")
+	knownbug.Shows(t, "function 2 of the draft now uses the key", err)
 }

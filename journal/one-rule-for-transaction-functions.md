@@ -14,7 +14,7 @@ Functions also [starved at busy keys](bugs/function-starved-at-a-busy-key.md), a
 |---|---|
 | Keep the span of time in which all reads hold | Every run sees one state. But an absent key's span is one instant, so 2,000 gets of absent keys took 19.5 s. |
 | Have nodes say how far they have collected | It mends that case, and adds one more to a rule whose cases had bred the bugs. |
-| **Confirm once, at the end** | Chosen. A run that is thrown away may have seen a mixed state, as in Go's `Update`. |
+| **Confirm once, at the end** | Chosen. A run that is thrown away may have seen a mixed state, as in Go's `Update`. A long run is [confirmed on the way too](bugs/function-hung-on-a-mixed-state.md), or it could loop for ever. |
 
 ## Busy keys
 

@@ -34,5 +34,6 @@ At first it saw no need to mind the keys that a new run writes. Its only silent 
 ## Costs
 
 - A conflict leaves out more of a draft whose later transactions write what earlier ones read.
+- Step 3 also [refuses a function that stays silent](bugs/silent-function-is-refused-needlessly.md), though its keys are the same.
 - Step 3 refuses even where the order would not matter, as when a new run puts a balance that later corrections have put. Ebb cannot know that. The error says to put the function in a new draft, and an add avoids it.
 - A client keeps every function with its keys until the draft is dropped, even one that wrote nothing.

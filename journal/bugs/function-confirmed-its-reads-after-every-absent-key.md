@@ -10,4 +10,4 @@
 
 **Cost.** A run that is thrown away may have seen a mixed state.
 
-**Tests.** "Each read is confirmed once, however many there are", in Python and in TypeScript.
+**Tests.** "Reads are confirmed again only when they have doubled", in Python and in TypeScript.

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from unittest import mock
 
-from ebb_client import Ebb, EbbError, Transaction, key_of, value_of
+from ebb_client import Ebb, EbbError, Transaction, key_of, schema, value_of
 
 
 def raise_by_five(key: str, tx: Transaction) -> None:
@@ -202,3 +202,49 @@ class DraftTest(unittest.TestCase):
         self.assertEqual(self.rows("field/"), {"1": '{"to":"a","n":3}'})
         db.rewind({"undo": fix["id"]})
         self.assertEqual(self.rows("field/"), {"1": '{"to":"a","n":2}'})
+
+    def test_a_commit_owns_up_to_a_fix_that_it_did_not_see_end(self) -> None:
+        db, run_fix = self.db, self.db.fix
+
+        def interrupted(plan: schema.FixPlan, idempotency_key: str | None) -> None:
+            run_fix(plan, idempotency_key=idempotency_key)
+            raise KeyboardInterrupt
+
+        def once(key: str, runs: list[int], tx: Transaction) -> None:
+            tx.put(key, tx.get(key) or "ours")
+            if runs.pop():
+                raise EbbError({"code": "denied", "outcome": "not_applied", "message": ""})
+
+        for key in "unseen/interrupted", "unseen/direct":
+            draft = db.draft()
+            draft.transact(partial(once, key, [1, 0]))
+            draft.transact(lambda tx: tx.add("unseen/sum", 50))
+            db.put(key, "theirs")
+            if key == "unseen/direct":
+                db.fix(draft.upload())
+            else:
+                with mock.patch.object(db, "fix", interrupted):
+                    self.assertRaises(KeyboardInterrupt, draft.commit)
+            with self.assertRaises(EbbError) as raised:
+                draft.commit()
+            self.assertEqual(raised.exception.outcome, "applied")
+            self.assertEqual(draft.fixes[0]["fix"]["fixed"], int(key == "unseen/interrupted"))
+
+    def test_known_bug_doubts_miss_a_function_that_read_absent_keys(self) -> None:
+        db = self.db
+
+        def pay(others: int, tx: Transaction) -> None:
+            tx.get_many([f"doubt/tenant-0123/customer-04567/flag/{n}" for n in range(others)])
+            if tx.get("doubt/hold") is None:
+                tx.put(f"doubt/paid-{others}", "1")
+
+        db.put("doubt/hold", "1")
+        before = db.timestamp()
+        db.txn({"tag": "unhold", "then": [{"delete": "doubt/hold"}]})
+        for others in 0, 7:
+            db.transact(partial(pay, others), tag="pay")
+        rewind = db.rewind({"spans": [{"prefix": "doubt/"}], "only_tags": ["unhold"], "to": before})
+        command = [os.environ["EBB"], "rewinds", str(rewind["id"]), "--doubtful"]
+        listed = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+        self.assertIn(b"paid-0", listed)
+        self.assertNotIn(b"paid-7", listed, "if this is fixed, require that here, and update docs/known-issues.md")

@@ -195,7 +195,7 @@ class TransactTest(unittest.TestCase):
             db.transact(pay, idempotency_key="payment")
         self.assertEqual(raised.exception.code, "key_reused")
 
-    def test_each_read_is_confirmed_once_however_many_there_are(self) -> None:
+    def test_reads_are_confirmed_again_only_when_they_have_doubled(self) -> None:
         db = self.open()
 
         def read(tx: Transaction) -> None:
@@ -205,7 +205,7 @@ class TransactTest(unittest.TestCase):
         for key in None, "many":
             with mock.patch.object(db, "txn", wraps=db.txn) as txn:
                 db.transact(read, idempotency_key=key)
-            self.assertEqual(sum(len(call.args[0]["if"]) for call in txn.call_args_list), 12000)
+            self.assertEqual(sum(len(call.args[0]["if"]) for call in txn.call_args_list), 2000 + 4000 + 8000 + 12000)
 
     def test_a_function_that_only_reads_ends_though_its_keys_change_during_every_run(self) -> None:
         db = self.open()
@@ -297,3 +297,49 @@ class TransactTest(unittest.TestCase):
         self.assertRaises(ValueError, db.transact, issue, idempotency_key=key)
         self.assertTrue(db.txn(raised.exception.transaction or {}, idempotency_key=key)["replayed"])
         self.assertEqual(db.count(prefix="lost/invoice/")["count"], 1)
+
+    def test_a_function_that_loops_on_a_mixed_state_is_run_again(self) -> None:
+        db, steps = self.open(), iter(range(1000))
+        db.put("half/parent/a", "b")
+
+        def root(tx: Transaction) -> str:
+            account = "a"
+            while parent := tx.get(f"half/parent/{account}"):
+                account = parent.decode()
+                if (step := next(steps)) == 0:
+                    db.txn({"then": [{"delete": "half/parent/a"}, {"put": "half/parent/b", "value": "a"}]})
+                elif step == 500:
+                    break
+            return account
+
+        self.assertEqual(db.transact(root), "a")
+        self.assertLess(next(steps), 100)
+        db.delete("half/parent/b")
+
+    def test_a_rerun_does_not_wait_twice_for_a_cluster_that_is_down(self) -> None:
+        db = self.open()
+        down = mock.Mock(side_effect=EbbError({"code": "unavailable", "outcome": "not_applied", "message": ""}))
+
+        def work(tx: Transaction) -> None:
+            tx.put("lose/down", tx.get("lose/down") or "")
+            db.put("lose/down", "theirs")
+            self.enterContext(mock.patch.object(db, "get_many", down))
+
+        self.assertRaises(EbbError, db.transact, work)
+        self.assertEqual(down.call_count, 1)
+
+    def test_a_turn_that_never_comes_ends_the_call(self) -> None:
+        db, clock, runs = self.open(), mock.Mock(**{"monotonic.return_value": 0}), []
+
+        def wait_in_vain(_: schema.TurnRequest, left: float) -> None:
+            clock.monotonic.return_value += left
+            raise EbbError({"code": "unavailable", "outcome": "not_applied", "message": ""})
+
+        def work(tx: Transaction) -> None:
+            runs.append(tx.get("lose/turn"))
+            tx.put("lose/turn", "ours")
+            db.put("lose/turn", "theirs")
+
+        with mock.patch("ebb_client._transact.time", clock), mock.patch.object(db, "_take_turn", wait_in_vain):
+            self.assertRaisesRegex(EbbError, "no turn came", db.transact, work)
+        self.assertEqual(len(runs), 2)

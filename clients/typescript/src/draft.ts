@@ -253,8 +253,9 @@ export class Draft {
       const draft = this.#latest();
       if (draft.size === 0 && (tried || !draft.#stuck)) return draft.#checkWhole();
       const fix = draft.size > 0 ? await this.#run(draft, reason) : undefined;
+      draft.#partly ||= showsCommit(fix);
       if (fix?.fix?.fixed) {
-        [draft.#partly, idle] = [true, 0];
+        idle = 0;
       } else if (fix && ++idle === MOST_IDLE) {
         const message = `fix ${fix.id} left out all ${draft.size} transactions that remain; its conflicts say why`;
         throw new EbbError({ code: "conflict", outcome: "not_applied", message, rewind: fix });
@@ -294,13 +295,12 @@ export class Draft {
   /** A draft without transactions needs no fix. */
   async #restAfter(fix: Rewind | undefined): Promise<Draft> {
     const [rest, left] = [this.#db.draft(), new Set<number>()];
-    [rest.#partly, rest.#lost] = [this.#partly || Boolean(fix?.fix?.fixed), this.#lost];
+    [rest.#partly, rest.#lost] = [this.#partly || showsCommit(fix), this.#lost];
     if (fix?.fix && (fix.fix.kept > 0 || fix.phase !== "done")) {
       for await (const { conflict } of this.#db.fixChanges(fix.id, { conflicts_only: true })) {
         for (const position of conflict?.drafted ?? []) left.add(position);
       }
-      const repeated = fix.fix.reasons.find(({ reason }) => reason === "earlier_fix")?.count ?? 0;
-      const unlisted = fix.fix.kept - repeated - left.size;
+      const unlisted = fix.fix.kept - repeated(fix) - left.size;
       const message = `fix ${fix.id} left out ${unlisted} of the draft's transactions that it cannot list`;
       if (unlisted > 0) rest.#lost ??= refusal("conflict", `${message}, since their keys have been erased`);
     }
@@ -386,6 +386,15 @@ export class Draft {
     }
     return pieces;
   }
+}
+
+/** Counts the transactions that a fix has left out because an earlier one had committed them. */
+function repeated(fix: Rewind): number {
+  return fix.fix?.reasons.find(({ reason }) => reason === "earlier_fix")?.count ?? 0;
+}
+
+function showsCommit(fix: Rewind | undefined): boolean {
+  return fix?.fix !== undefined && fix.fix.fixed + repeated(fix) > 0;
 }
 
 function refusal(code: Problem["code"], message: string): EbbError {

@@ -40,10 +40,6 @@ type TakeTurn = (wanted: Schemas["TurnRequest"], leftMs: number) => Promise<Sche
 
 const wire = (name: Name): Bytes => bytes(keyFrom(name));
 
-function ignoreFailedCall(error: unknown): undefined {
-  if (!(error instanceof EbbError)) throw error;
-}
-
 /** One run's dealings with the cluster. It reads the present, which needs no right to history. */
 class Attempt implements Source {
   #fetches = 0;
@@ -53,6 +49,8 @@ class Attempt implements Source {
   readonly #names = new Set<Name>();
   readonly #prefixes = new Set<Name>();
   readonly #conditions = new Set<Condition>();
+  /** How many of the conditions have been seen to hold together. */
+  #confirmed = 0;
   #lostRead: unknown;
 
   constructor(
@@ -72,6 +70,12 @@ class Attempt implements Source {
     return this.#use(prefix, this.#listings, this.#prefixes);
   }
 
+  async confirmSoFar(): Promise<void> {
+    if (this.#fetches <= 1 || this.#conditions.size === this.#confirmed) return;
+    await this.#confirm([...this.#conditions], false);
+    this.#confirmed = this.#conditions.size;
+  }
+
   keysRead(): Bytes[] {
     const listed = [...this.#prefixes].flatMap((prefix) => [...(this.#listings.get(prefix)?.value.keys() ?? [])]);
     return [...new Set([...this.#names, ...listed])].map(wire);
@@ -79,8 +83,10 @@ class Attempt implements Source {
 
   /** Fetches at one time all that an earlier run read. A run that only reads the same again then cannot conflict. */
   prefetch(earlier: Attempt): Promise<void> {
-    // The run meets the error itself, if it matters.
-    return this.#fetch([...earlier.#names], [...earlier.#prefixes]).catch(ignoreFailedCall);
+    return this.#fetch([...earlier.#names], [...earlier.#prefixes]).catch((error: unknown) => {
+      // An error that may pass has taken a whole timeout. The run meets any other itself, if it matters.
+      if (!(error instanceof EbbError) || mayPass(error)) throw error;
+    });
   }
 
   /** Runs the function and commits. It throws Outdated if it should be run again. */
@@ -162,9 +168,10 @@ class Attempt implements Source {
   }
 
   /** Each part held from its reads until now, so all of them held when the last read ended. */
-  async #confirm(conditions: Condition[]): Promise<void> {
+  async #confirm(conditions: Condition[], endsTurn = true): Promise<void> {
     for (let start = 0; start < conditions.length; start += MOST_CONFIRMED) {
-      await this.#reading(() => this.#send({ if: conditions.slice(start, start + MOST_CONFIRMED) }));
+      const part = conditions.slice(start, start + MOST_CONFIRMED);
+      await this.#reading(() => this.#send({ if: part }, undefined, endsTurn));
     }
   }
 
@@ -224,6 +231,10 @@ export async function transact<Result>(
     throw new TypeError("that key serves only the very same transaction; give the error's transaction to txn()");
   }
   const deadline = performance.now() + timeoutMs;
+  const conflict = (more = ""): EbbError => {
+    const message = `other writers kept changing what the transaction read, for ${timeoutMs} ms${more}`;
+    return uncommitted({ code: "conflict", message }, key);
+  };
   let earlier: Attempt | undefined;
   let turn: string | undefined;
   for (let pause = 2, slowestMs = 0; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MS)) {
@@ -236,17 +247,21 @@ export async function transact<Result>(
       if (!(error instanceof Outdated)) throw error;
     }
     slowestMs = Math.max(slowestMs, performance.now() - began);
-    if (performance.now() + pause >= deadline) {
-      const message = `other writers kept changing what the transaction read, for ${timeoutMs} ms`;
-      throw uncommitted({ code: "conflict", message }, key);
-    }
+    if (performance.now() + pause >= deadline) throw conflict();
     await sleep(Math.random() * pause);
     const keys = earlier ? attempt.keysRead() : [];
     if (keys.length > 0) {
-      // A turn gives fairness, and nothing else rests on it.
       const wanted = { keys, needs_ms: Math.floor(slowestMs), ...(turn && { turn }) };
-      turn =
-        (await takeTurn(wanted, Math.max(deadline - performance.now(), pause)).catch(ignoreFailedCall))?.turn ?? turn;
+      const leftMs = Math.max(deadline - performance.now(), pause);
+      try {
+        turn = (await takeTurn(wanted, leftMs)).turn ?? turn;
+      } catch (error) {
+        if (!(error instanceof EbbError)) throw error;
+        // A turn gives only fairness, so go on unless the wait took most of the time.
+        if (deadline - performance.now() < leftMs / 2) {
+          throw conflict(`, or the cluster stopped answering: no turn came (${error.message})`);
+        }
+      }
     }
     earlier = attempt;
   }

@@ -38,7 +38,12 @@ export class Outdated extends Error {
 export interface Source {
   get(names: Name[]): Promise<Values>;
   scan(prefix: Name): Promise<Values>;
+  /** Throws Outdated unless the reads so far show one state. A source that reads one snapshot needs none. */
+  confirmSoFar?(): Promise<void>;
 }
+
+/** A run's reads are confirmed after so many, and whenever their number has doubled since. */
+const FIRST_CONFIRMED = 32;
 
 function copyOf(data: Data): Buffer {
   // Buffer.from() would take an array of objects too, and make zeros of them.
@@ -97,6 +102,8 @@ class Run implements Transaction {
   /** Reads take turns, so that each knows what those before it have fetched. */
   #reading: Promise<unknown> = Promise.resolve();
   #ended = false;
+  #reads = 0;
+  #confirmAt = FIRST_CONFIRMED;
 
   constructor(source: Source) {
     this.#source = source;
@@ -110,7 +117,7 @@ class Run implements Transaction {
     const names = keys.map(nameOf);
     const writes = new Map(names.filter((name) => this.writes.has(name)).map((name) => [name, this.writes.get(name)]));
     const needed = (name: Name) => !this.#read.has(name) && (!writes.has(name) || typeof writes.get(name) === "bigint");
-    const values = this.#inTurn(async () => {
+    const values = this.#inTurn(names.length, async () => {
       const unknown = [...new Set(names)].filter(needed);
       return unknown.length > 0 ? this.#source.get(unknown) : new Map();
     });
@@ -120,7 +127,7 @@ class Run implements Transaction {
   scan(prefix: Data): Promise<[Buffer, Buffer][]> {
     const start = nameOf(prefix);
     const writes = new Map([...this.writes].filter(([name]) => name.startsWith(start)));
-    const listed = this.#inTurn(() => this.#source.scan(start)).then((rows) =>
+    const listed = this.#inTurn(1, () => this.#source.scan(start)).then((rows) =>
       [...new Set([...rows.keys(), ...writes.keys()])].sort().flatMap((name): [Buffer, Buffer][] => {
         const value = withWrite(writes, name, rows.get(name));
         return value === undefined ? [] : [[keyFrom(name), value]];
@@ -160,12 +167,22 @@ class Run implements Transaction {
     this.writes.set(name, merged(this.writes, name, write));
   }
 
-  #inTurn(read: () => Promise<Values>): Promise<Values> {
+  /** A function may loop for ever on a mixed state, even on keys that it has read already. */
+  async #count(reads: number): Promise<void> {
+    if (this.#reads >= this.#confirmAt) {
+      await this.#source.confirmSoFar?.();
+      this.#confirmAt = 2 * this.#reads;
+    }
+    this.#reads += reads;
+  }
+
+  #inTurn(reads: number, read: () => Promise<Values>): Promise<Values> {
     this.#checkRunning();
     this.pending++;
     const answer = this.#reading.then(async () => {
       try {
         if (this.failure) throw this.failure;
+        await this.#count(reads);
         const values = await read();
         for (const [name, value] of values) this.#read.set(name, value);
         return values;

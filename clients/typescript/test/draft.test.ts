@@ -203,3 +203,15 @@ test("fields are reverted and set", async () => {
   await db.rewind({ undo: fix.id });
   assert.deepEqual(await rows("field/"), { 1: '{"to":"a","n":2}' });
 });
+
+test("a commit owns up to an earlier fix", async () => {
+  const draft = db.draft();
+  await draft.transact(async (tx) => {
+    if (await tx.get("unseen/a")) throw new EbbError({ code: "denied", outcome: "not_applied", message: "" });
+    tx.put("unseen/a", "ours");
+  });
+  await draft.transact((tx) => tx.add("unseen/sum", 50n));
+  await db.put("unseen/a", "theirs");
+  await db.fix(await draft.upload());
+  await assert.rejects(draft.commit(), { code: "denied", outcome: "applied" });
+});

@@ -233,7 +233,7 @@ test("a redelivery learns that its key has committed, though its function throws
   await assert.rejects(deliver(), { code: "key_reused" });
 });
 
-test("each read is confirmed once, however many there are", async (t) => {
+test("reads are confirmed again only when they have doubled", async (t) => {
   const db = open(t);
   const read = async (tx: Transaction) => {
     for (let part = 0; part < 12; part++)
@@ -241,7 +241,7 @@ test("each read is confirmed once, however many there are", async (t) => {
   };
   const { mock } = t.mock.method(db, "txn");
   for (const idempotencyKey of [undefined, "many"]) await db.transact(read, { idempotencyKey });
-  assert.equal(mock.calls.flatMap((call) => call.arguments[0].if).length, 2 * 12000);
+  assert.equal(mock.calls.flatMap((call) => call.arguments[0].if).length, 2 * (2000 + 4000 + 8000 + 12000));
 });
 
 test("a function that only reads ends, though its keys change during every run", async (t) => {
@@ -304,4 +304,36 @@ test("a put and an add come to what a node would make of them", async (t) => {
     const stored = async () => (await db.get("copy/sum")).value;
     assert.equal(await inFunction.then(stored, () => "refused"), byNode, value);
   }
+});
+
+test("a function that loops on a mixed state is run again", async (t) => {
+  const db = open(t);
+  let steps = 0;
+  await db.put("half/parent/a", "b");
+  const root = async (tx: Transaction) => {
+    for (let account = "a"; ;) {
+      const parent = await tx.get(`half/parent/${account}`);
+      if (!parent || steps === 500) return account;
+      account = `${parent}`;
+      if (steps++ === 0) await db.txn({ then: [{ delete: "half/parent/a" }, { put: "half/parent/b", value: "a" }] });
+    }
+  };
+  assert.equal(await db.transact(root), "a");
+  assert(steps < 100, `it took ${steps} steps`);
+  await db.delete("half/parent/b");
+});
+
+test("a rerun does not wait twice for a cluster that is down", async (t) => {
+  const db = open(t);
+  let calls = 0;
+  const work = async (tx: Transaction) => {
+    tx.put("lose/down", (await tx.get("lose/down")) ?? "");
+    await db.put("lose/down", "theirs");
+    db.getMany = () => {
+      calls++;
+      return Promise.reject(new EbbError({ code: "unavailable", outcome: "not_applied", message: "" }));
+    };
+  };
+  await assert.rejects(db.transact(work), { code: "unavailable" });
+  assert.equal(calls, 1);
 });

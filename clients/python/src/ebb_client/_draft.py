@@ -76,6 +76,9 @@ class _Snapshot:
             drafted = self._overlay.keys.within(prefix)
             return rows | {key: with_write(self._overlay.writes, key, rows.get(key)) for key in drafted}
 
+    def confirm_so_far(self) -> None:
+        """A snapshot is one state, and each read has been checked against the draft."""
+
     def check(self) -> None:
         """End the run if another thread has meanwhile drafted a write to something that it read. Hold the lock."""
         if self._overlay.count > self._position:
@@ -213,7 +216,7 @@ class Draft:
             draft._rest = draft._rest_after(None)
         while len(draft := draft._latest()) > 0:
             fix = self._run(draft, reason)
-            draft._partly |= fix["fix"]["fixed"] > 0
+            draft._partly |= _shows_commit(fix)
             if (idle := 0 if fix["fix"]["fixed"] else idle + 1) == MOST_IDLE:
                 message = f"fix {fix['id']} left out all {len(draft)} transactions that remain; its conflicts say why"
                 raise EbbError({"code": "conflict", "outcome": "not_applied", "message": message, "rewind": fix})
@@ -226,6 +229,7 @@ class Draft:
         plan, key = draft._unsettled or (draft.upload(), None)
         if reason and key is None:
             plan["reason"] = reason
+        key = key or f"draft:{uuid.uuid4().hex}"
         try:
             self.fixes.append(self._db.fix(plan, idempotency_key=key))
         except EbbError as error:
@@ -233,7 +237,10 @@ class Draft:
                 self.fixes.append(record)
                 draft._unsettled = None
             elif error.outcome == "unknown":
-                draft._unsettled = plan, error.idempotency_key
+                draft._unsettled = plan, key
+            raise
+        except BaseException:  # such as Ctrl-C, after which the fix runs on
+            draft._unsettled = plan, key
             raise
         draft._unsettled = None
         return self.fixes[-1]
@@ -241,12 +248,11 @@ class Draft:
     def _rest_after(self, fix: schema.Rewind | None) -> "Draft":
         """A draft without transactions needs no fix."""
         rest, left = self._db.draft(), set[int]()
-        rest._partly, rest._lost = self._partly or bool(fix and fix["fix"]["fixed"]), self._lost
+        rest._partly, rest._lost = self._partly or bool(fix and _shows_commit(fix)), self._lost
         if fix and (fix["fix"]["kept"] or fix["phase"] != "done"):
             conflicts = self._db.fix_changes(fix["id"], conflicts_only=True)
             left = {position for change in conflicts for position in change["conflict"].get("drafted", [])}
-            repeated = sum(each["count"] for each in fix["fix"]["reasons"] if each["reason"] == "earlier_fix")
-            if (unlisted := fix["fix"]["kept"] - repeated - len(left)) > 0:
+            if (unlisted := fix["fix"]["kept"] - _repeated(fix) - len(left)) > 0:
                 message = f"fix {fix['id']} left out {unlisted} of the draft's transactions that it cannot list"
                 rest._lost = rest._lost or _refusal("conflict", f"{message}, since their keys have been erased")
         steps = list(self._steps)
@@ -328,6 +334,15 @@ class Draft:
 def _step(function: Callable[[Transaction], object], snapshot: _Snapshot, writes: dict[bytes, Write]) -> Step:
     opening = snapshot.opening or list(writes)[:1]
     return Step(function, opening, snapshot.footprint(writes), "drafted" if writes else "silent")
+
+
+def _repeated(fix: schema.Rewind) -> int:
+    """Count the transactions that a fix has left out because an earlier one had committed them."""
+    return sum(each["count"] for each in fix["fix"]["reasons"] if each["reason"] == "earlier_fix")
+
+
+def _shows_commit(fix: schema.Rewind) -> bool:
+    return fix["fix"]["fixed"] + _repeated(fix) > 0
 
 
 def _refusal(code: Literal["conflict", "invalid", "not_found"], message: str) -> EbbError:

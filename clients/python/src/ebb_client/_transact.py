@@ -40,6 +40,8 @@ class _Attempt:
         self._prefixes: list[bytes] = []
         """These and the keys are what the function has asked for. More may have been fetched."""
         self._conditions: list[schema.Condition] = []
+        self._confirmed = 0
+        """How many of the conditions have been seen to hold together."""
         self._lost_read: EbbError | None = None
 
     def get(self, keys: list[bytes]) -> list[bytes | None]:
@@ -56,13 +58,21 @@ class _Attempt:
             self._conditions.append(condition)
         return rows
 
+    def confirm_so_far(self) -> None:
+        if self._fetches > 1 and len(self._conditions) > self._confirmed:
+            self._confirm(self._conditions, ends_turn=False)
+            self._confirmed = len(self._conditions)
+
     def keys_read(self) -> list[bytes]:
         return list({*self._keys, *(key for prefix in self._prefixes for key in self._listings[prefix][0])})
 
     def prefetch(self, earlier: "_Attempt") -> None:
         """Fetch at one time all that an earlier run read. A run that only reads the same again then cannot conflict."""
-        with suppress(EbbError):  # the run meets the error itself, if it matters
+        try:
             self._fetch(earlier._keys, earlier._prefixes)
+        except EbbError as error:
+            if may_pass(error):  # it has taken a whole timeout; the run meets any other error itself, if it matters
+                raise
 
     def complete(self, function: Callable[[Transaction], Result], tag: str | None) -> Result:
         """Run the function and commit. Raise Outdated if it should be run again."""
@@ -129,11 +139,11 @@ class _Attempt:
             with suppress(Outdated, EbbError):  # this only ends the turn
                 self._confirm(self._conditions)
 
-    def _confirm(self, conditions: list[schema.Condition]) -> None:
+    def _confirm(self, conditions: list[schema.Condition], *, ends_turn: bool = True) -> None:
         """Each part held from its reads until now, so all of them held when the last read ended."""
         for start in range(0, len(conditions), MOST_CONFIRMED):
             with self._reading():
-                self._send({"if": conditions[start : start + MOST_CONFIRMED]}, None)
+                self._send({"if": conditions[start : start + MOST_CONFIRMED]}, None, ends_turn=ends_turn)
 
     def _refuse_used_key(self) -> None:
         """Raise key_reused if an earlier call has committed. A condition that never holds leaves the key unused."""
@@ -186,6 +196,11 @@ def transact(
             raise ValueError("that key serves only the very same transaction; give the error's transaction to txn()")
     deadline, pause, slowest, turn = time.monotonic() + timeout, 0.002, 0.0, ""
     earlier: _Attempt | None = None
+
+    def conflict(more: str = "") -> EbbError:
+        message = f"other writers kept changing what the transaction read, for {timeout:g} s{more}"
+        return _uncommitted({"code": "conflict", "outcome": "not_applied", "message": message}, idempotency_key)
+
     while True:
         began, attempt = time.monotonic(), _Attempt(db, idempotency_key, turn)
         if earlier:
@@ -194,14 +209,17 @@ def transact(
             return attempt.complete(function, tag)
         slowest = max(slowest, time.monotonic() - began)
         if time.monotonic() + pause >= deadline:
-            message = f"other writers kept changing what the transaction read, for {timeout:g} s"
-            raise _uncommitted({"code": "conflict", "outcome": "not_applied", "message": message}, idempotency_key)
+            raise conflict()
         time.sleep(random.uniform(0, pause))
         pause = min(2 * pause, LONGEST_PAUSE)
         if earlier and (keys := attempt.keys_read()):
             wanted: schema.TurnRequest = {"keys": [binary(key) for key in keys], "needs_ms": int(1000 * slowest)}
             if turn:
                 wanted["turn"] = turn
-            with suppress(EbbError):  # a turn gives fairness, and nothing else rests on it
-                turn = take_turn(wanted, max(deadline - time.monotonic(), pause)).get("turn", "")
+            left = max(deadline - time.monotonic(), pause)
+            try:
+                turn = take_turn(wanted, left).get("turn", "")
+            except EbbError as error:  # a turn gives only fairness, so go on unless the wait took most of the time
+                if deadline - time.monotonic() < left / 2:
+                    raise conflict(f", or the cluster stopped answering: no turn came ({error})") from error
         earlier = attempt

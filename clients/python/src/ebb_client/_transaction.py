@@ -9,6 +9,8 @@ from . import schema
 from ._error import EbbError
 
 NUMBERS = range(-(1 << 63), 1 << 63)
+# A run's reads are confirmed after so many, and whenever their number has doubled since.
+FIRST_CONFIRMED = 32
 
 Result = TypeVar("Result")
 Write: TypeAlias = bytes | int | None
@@ -23,6 +25,9 @@ class Source(Protocol):
     """The reads of one run. One that finds the earlier ones changed may raise Outdated."""
 
     def get(self, keys: list[bytes]) -> list[bytes | None]: ...
+
+    def confirm_so_far(self) -> None:
+        """Raise Outdated unless the reads so far show one state."""
 
     def scan(self, prefix: bytes) -> dict[bytes, bytes | None]: ...
 
@@ -83,6 +88,7 @@ class Transaction:
         self._writes: dict[bytes, Write] = {}
         self._failure: Outdated | EbbError | None = None
         self._ended = False
+        self._reads, self._confirm_at = 0, FIRST_CONFIRMED
 
     def get(self, key: str | bytes) -> bytes | None:
         """Return a key's value, or None if it is absent. The commit depends on that."""
@@ -93,6 +99,7 @@ class Transaction:
         if isinstance(keys, str | bytes):
             raise TypeError("give a list of keys, and not one string")
         wanted = [_bytes(key) for key in keys]
+        self._count(len(wanted))
         unknown = [key for key in wanted if key not in self._read and isinstance(self._writes.get(key, 0), int)]
         if unknown := list(dict.fromkeys(unknown)):
             self._read.update(zip(unknown, self._ask(lambda: self._source.get(unknown)), strict=True))
@@ -101,6 +108,7 @@ class Transaction:
     def scan(self, prefix: str | bytes) -> list[tuple[bytes, bytes]]:
         """Return the keys that have a prefix, with their values. The commit depends on them, and on any new one."""
         start = _bytes(prefix)
+        self._count(1)
         rows = self._ask(lambda: self._source.scan(start))
         self._read |= rows
         keys = sorted({*rows, *(key for key in self._writes if key.startswith(start))})
@@ -125,6 +133,13 @@ class Transaction:
     def _write(self, key: bytes, write: Write) -> None:
         self._check_running()
         self._writes[key] = merged(self._writes, key, write)
+
+    def _count(self, reads: int) -> None:
+        """A function may loop for ever on a mixed state, even on keys that it has read already."""
+        if self._reads >= self._confirm_at:
+            self._ask(self._source.confirm_so_far)
+            self._confirm_at = 2 * self._reads
+        self._reads += reads
 
     def _ask(self, read: Callable[[], Result]) -> Result:
         self._check_running()
