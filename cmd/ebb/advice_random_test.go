@@ -203,6 +203,9 @@ func playIncident(t *testing.T, seed uint64) []string {
 }
 
 func TestAdviceOnRandomIncidentsRunsAndLosesOnlyWhatItSays(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it only drives other processes")
+	}
 	t.Parallel()
 	var mu sync.Mutex
 	var reasons []string
