@@ -254,6 +254,8 @@ func TestIdleEtcdClientsDoNotDisplaceEachOther(t *testing.T) {
 	if open := f.port.slots.open(); open != len(conns) {
 		t.Fatalf("%d of %d connections are open", open, len(conns))
 	}
+	// The last logins take the slots of the first, which have failed by then. Those give way only once their grace has passed.
+	time.Sleep(strangerGrace)
 	for i, conn := range conns {
 		// The stub has joined no cluster, which the service says once it has read the request.
 		_, err := etcd.NewAuthClient(conn).Authenticate(ctx, &etcd.AuthenticateRequest{Name: "ann", Password: "reader"})
