@@ -6,7 +6,7 @@ Each bug's own file has its cost in full. The times here are from one or two run
 
 | Change | Cost |
 |---|---|
-| Transaction functions [confirm all their reads](one-rule-for-transaction-functions.md) | One more round trip for a function that makes several reads and no write, and up to two for one that raises. One that reads an absent key commits outside the groups of small transactions. |
+| Transaction functions [confirm all their reads](one-rule-for-transaction-functions.md) | One more round trip for a function that makes several reads and no write, and up to two for one that raises. A run of over 32 keys also confirms them each time that they double. One that reads an absent key commits outside the groups of small transactions. |
 | They queue at a busy key | Twelve Python processes at one key made 22% fewer calls. The slowest took 0.11 s, and not 3.9. |
 | A revert looks for each field first | The preview of 300,000 rows takes about 0.1 s longer, and twice as long with a second field that only one row has. |
 | `fix --set --no-preview` judges its rows first | 1.9 to 3.4 s for 300,000 rows, against 1.9 to 2.4. |
