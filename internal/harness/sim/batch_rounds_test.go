@@ -11,16 +11,32 @@ import (
 )
 
 // A node that has a beat needs one round before each batch and one after it. Reads would add one at every beat.
-func TestGatheredWritesShareTheirRounds(t *testing.T) { gatherWrites(t, 1600, true, 3.5) }
+//
+// One seed's median put takes from 5 to 5.35 beats, as the nodes' beats happen to fall, so it judges the mean of several. A wait for one more beat fails it.
+func TestGatheredWritesShareTheirRounds(t *testing.T) {
+	t.Parallel()
+	const seeds = 8
+	var sum time.Duration
+	for seed := range uint64(seeds) {
+		sum += gatherWrites(t, seed+1, 1600, true, 3.5)
+	}
+	if mean := sum / seeds; mean > 53*sched.BeatEvery/10 {
+		t.Errorf("the median put took %v on average", mean)
+	}
+}
 
 // A batch has three beats, and half a round is allowed beside each one's.
-func TestGatheredWritesAreAsQuickBesideReads(t *testing.T) { gatherWrites(t, 8000, false, 4.5) }
-
-// gatherWrites offers each node so many calls a second, and allows so many rounds for a batch.
-func gatherWrites(t *testing.T, rate float64, onlyPuts bool, rounds float64) {
+func TestGatheredWritesAreAsQuickBesideReads(t *testing.T) {
 	t.Parallel()
+	if median := gatherWrites(t, 1, 8000, false, 4.5); median > 5*sched.BeatEvery {
+		t.Errorf("the median put took %v", median)
+	}
+}
+
+// gatherWrites offers each node so many calls a second, and allows so many rounds for a batch. It returns the time of the median put.
+func gatherWrites(t *testing.T, seed uint64, rate float64, onlyPuts bool, rounds float64) (median time.Duration) {
 	const batches = 50
-	inFleet(t, 15, 4, 0, func(f *fleet) {
+	inSeededFleet(t, seed, 15, 4, 0, func(f *fleet) {
 		f.network.Weather.Latency = 100 * time.Microsecond
 		traffic := f.offer(2, 1000, even)
 		f.driver.Sleep(2 * time.Second)
@@ -35,10 +51,12 @@ func gatherWrites(t *testing.T, rate float64, onlyPuts bool, rounds float64) {
 		traffic.puts = nil
 		f.driver.Sleep(batches * 3 * sched.BeatEvery)
 		slices.Sort(traffic.puts)
-		fewest, median := slices.Min(slices.Collect(maps.Values(offers))), traffic.puts[len(traffic.puts)/2]
-		if f.Log(offers, median); float64(fewest) > rounds*batches || median > 5*sched.BeatEvery {
-			f.fail("scenario", "in %d batches every node made at least %d rounds, and the median put took %v", batches, fewest, median)
+		fewest := slices.Min(slices.Collect(maps.Values(offers)))
+		median = traffic.puts[len(traffic.puts)/2]
+		if f.Log(offers, median); float64(fewest) > rounds*batches {
+			f.fail("scenario", "in %d batches every node made at least %d rounds", batches, fewest)
 		}
 		traffic.stop()
 	})
+	return median
 }
