@@ -13,5 +13,7 @@
 
 **Options.** Reverting a fix to purges, or shifting the draws back, would only have chosen the lucky schedule again. So would another seed.
 
-**Fix.** The test runs all eight seeds. Each must keep the limit on rounds, which only one did before. Their mean may be 5.3 beats, or 6.89 ms, which is 3% above the release's and about three standard errors.
+**Fix.** The test runs 32 seeds. Each must keep the limit on rounds, which only one did before, and now a least number too. Their mean may be 5.25 beats, or 6.825 ms, which is about four standard errors above today's 6.73.
 **That number is higher than the old one,** which the release itself met in two seeds of eight. Bringing the typical put under five beats is work on speed that has not been done.
+
+My first replacement had eight seeds and allowed 6.89 ms. An independent reader planted regressions. The old limit failed the unchanged code and passed three slowed builds, and mine missed a sync 1 ms later and a batch every four beats. The stricter form is that reader's.

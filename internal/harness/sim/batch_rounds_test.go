@@ -12,15 +12,15 @@ import (
 
 // A node that has a beat needs one round before each batch and one after it. Reads would add one at every beat.
 //
-// One seed's median put takes from 5 to 5.35 beats, as the nodes' beats happen to fall, so it judges the mean of several. A wait for one more beat fails it.
+// One seed's median put takes from 5 to 5.35 beats, as the nodes' beats happen to fall, so it judges the mean of many.
 func TestGatheredWritesShareTheirRounds(t *testing.T) {
 	t.Parallel()
-	const seeds = 8
+	const seeds = 32
 	var sum time.Duration
 	for seed := range uint64(seeds) {
 		sum += gatherWrites(t, seed+1, 1600, true, 3.5)
 	}
-	if mean := sum / seeds; mean > 53*sched.BeatEvery/10 {
+	if mean := sum / seeds; mean > 21*sched.BeatEvery/4 {
 		t.Errorf("the median put took %v on average", mean)
 	}
 }
@@ -53,8 +53,8 @@ func gatherWrites(t *testing.T, seed uint64, rate float64, onlyPuts bool, rounds
 		slices.Sort(traffic.puts)
 		fewest := slices.Min(slices.Collect(maps.Values(offers)))
 		median = traffic.puts[len(traffic.puts)/2]
-		if f.Log(offers, median); float64(fewest) > rounds*batches {
-			f.fail("scenario", "in %d batches every node made at least %d rounds", batches, fewest)
+		if f.Log(offers, median); float64(fewest) > rounds*batches || float64(fewest) < 2.2*batches { // with fewer, the batches have grown longer
+			f.fail("scenario", "in %d batches the fewest rounds that a node made were %d", batches, fewest)
 		}
 		traffic.stop()
 	})
