@@ -145,17 +145,17 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.router.SetTimekeepers(m.rounds)
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, FixRouter: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
-		Simulated: cfg.Simulated, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
+		Simulated: cfg.Simulated, LifeSized: cfg.LifeSized, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
 		Nodes: m.router.Directory().NodeCount, MayLackErasures: func() bool { return m.store.MayLackErasures() }, Backups: func() fix.Backups { return m.backups },
 	})
 	m.coordinator = txn.New(txn.Config{
 		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Rounds: m.rounds,
-		Local: func(req *pb.Request, done func(*pb.Response)) { m.store.Submit(req, done) }, Simulated: cfg.Simulated,
+		Local: func(req *pb.Request, done func(*pb.Response)) { m.store.Submit(req, done) }, Simulated: cfg.Simulated && !cfg.LifeSized,
 	})
 	var err error
 	m.store, err = store.Open(store.Config{
 		Runtime: m.rt, FS: cfg.FS, Dir: n.folder.path(storeFolder), Logger: m.log, Cluster: m.cluster, Node: m.id, Clock: n.clock,
-		Memory: cfg.Memory, Tuning: cfg.Tuning, Answers: cfg.Answers, Simulated: cfg.Simulated, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
+		Memory: cfg.Memory, Tuning: cfg.Tuning, Answers: cfg.Answers, Simulated: cfg.Simulated, LifeSized: cfg.LifeSized, Router: m.router, Loop: cfg.Loop, Send: m.send, LastStop: m.lastStop(), Others: m.others,
 		RunRecord: cfg.RunRecord, Epoch: m.epochs.Current().GetNumber(), Fatal: func(err error) { cfg.Fatal(n.folder.storeFailed(err)) },
 		NewIncarnation: m.newIncarnation, NewRangeID: m.newRangeID, DoubtMislaid: m.jobs.DoubtMislaid, Abandoned: func() []*pb.Span { return m.policy().GetAbandoned() },
 		Coordinator: m.coordinator, NeighbourSilent: m.reverts.Look, Oracle: m.rounds, MayQuote: rewind.MayQuote, Withheld: cfg.Withheld,

@@ -49,9 +49,10 @@ type Config struct {
 	// Join lists nodes of the cluster, or of the cluster to be. It may include Address, and names of several nodes.
 	Join []string
 	// Memory is the store's budget in bytes.
-	Memory    int64
-	Simulated bool
-	Tuning    mvcc.Tuning
+	Memory int64
+	// Simulated and LifeSized are as in store.Config.
+	Simulated, LifeSized bool
+	Tuning               mvcc.Tuning
 	// ThinSlices is as in rewind.Config.
 	ThinSlices bool
 	// Answers, if set, is the memory in which large answers must find room.

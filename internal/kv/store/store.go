@@ -59,8 +59,9 @@ type Config struct {
 	// Answers is replica.Shared's.
 	Answers replica.Answers
 	// Simulated shrinks every size, so that a small run reaches the paths of a large one.
-	Simulated bool
-	Router    *route.Router
+	// With LifeSized too, pages and wide requests keep a real node's limits, so that the simulation's times mean something.
+	Simulated, LifeSized bool
+	Router               *route.Router
 	// LastStop is what CleanStop last returned for this folder, or nil.
 	LastStop *pb.CleanStop
 	// RunRecord, if set, is kept outside the disk and outlasts the process.

@@ -57,6 +57,8 @@ type timeSlice struct {
 func (l *loop) newSlice(p part) timeSlice {
 	r := timeSlice{rt: l.rt, least: leastSteps}
 	switch favoured := l.leases.Turn()%uint64(parts) == uint64(p); {
+	case l.cfg.LifeSized:
+		r.least = 4 * leastSteps
 	case l.cfg.Simulated: // where work takes no time
 		r.least = max(6, len(l.replicas.byID)/8)
 	case !favoured && len(l.replicas.byID) >= manyReplicas && l.rt.Mono()-l.now() >= overrun:
