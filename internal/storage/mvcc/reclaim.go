@@ -56,7 +56,7 @@ func (u *upkeep) keepReclaiming(ctx context.Context) {
 		before := written[0]
 		written = append(written[1:], u.written.Load())
 		eager := func() bool { return u.short.Load() || u.written.Load()-before < quietBytes }
-		if err := errors.Join(u.tendBlobs(eager()), u.reclaim(ctx, eager)); err != nil && ctx.Err() == nil {
+		if err := errors.Join(u.flattenStaircase(ctx), u.tendBlobs(eager()), u.reclaim(ctx, eager)); err != nil && ctx.Err() == nil {
 			u.backgroundError(err)
 		}
 	}
