@@ -240,10 +240,10 @@ func (a *app) drill(ctx context.Context, f *drillFlags) (err error) {
 		return usagef("--plot: %w", err)
 	}
 	result, err := drill.Run(ctx, f.Config)
-	if err != nil {
+	if result == nil {
 		return err
 	}
-	return a.printDrill(result, f.plot)
+	return cmp.Or(err, a.printDrill(result, f.plot))
 }
 
 func (a *app) printDrill(result *report.Report, plot string) error {

@@ -53,6 +53,7 @@ type drill struct {
 }
 
 // Run runs a drill. Wrong answers are in the report; an error means that the drill could not finish.
+// If the traffic had begun by then, the report has what this worker saw.
 // Ending ctx during a run without an incident only cuts the traffic short.
 func Run(ctx context.Context, config Config) (*report.Report, error) {
 	if err := config.Check(); err != nil {
@@ -72,10 +73,14 @@ func Run(ctx context.Context, config Config) (*report.Report, error) {
 	} else if splits, err = d.SplitKeys(); err == nil {
 		err = d.onOwnCluster(ctx, splits, d.join, func() bool { return d.record.Verdict().Wrong > 0 })
 	}
-	if err != nil {
+	switch {
+	case err == nil:
+		return &d.report, nil
+	case d.report.Began.IsZero():
 		return nil, d.withWrongAnswers(err)
 	}
-	return &d.report, nil
+	d.report.Failure, d.report.Verdict = err.Error(), d.record.Verdict()
+	return &d.report, d.withWrongAnswers(err)
 }
 
 // join runs this worker's part, among the others.
@@ -183,6 +188,7 @@ type measured struct {
 }
 
 // offer runs traffic on every worker for as long as f takes, and returns the sum of their measurements.
+// Beside an error it returns this worker's own, if it has any.
 func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measured, error) {
 	if err := d.team.Meet(ctx); err != nil {
 		return measured{}, err
@@ -191,16 +197,22 @@ func (d *drill) offer(ctx context.Context, rate float64, f func() error) (measur
 	running, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d.traffic = traffic.Start(running, d.server, d.data, load, report.Warmup)
-	if err := f(); err != nil {
+	failure := f()
+	if failure != nil {
 		cancel()
-		d.traffic.Stop()
-		return measured{}, err
 	}
 	mine := measured{Log: d.traffic.Stop(), Took: d.traffic.Elapsed()}
 	if err := d.traffic.FirstError(); err != nil {
 		mine.FirstError = err.Error()
 	}
-	return team.Reduce(ctx, d.team, mine, addUp)
+	if failure != nil {
+		return mine, failure
+	}
+	all, err := team.Reduce(ctx, d.team, mine, addUp)
+	if err != nil {
+		return mine, err
+	}
+	return all, nil
 }
 
 func addUp(all []measured) measured {
@@ -223,7 +235,7 @@ func (d *drill) underTraffic(ctx context.Context, f func() error) error {
 	stopSampling := every(2*time.Second, func() { d.usage.sample(ctx) }) // or a node's restart would lose its counters
 	defer stopSampling()
 	m, err := d.offer(ctx, d.Rate, f)
-	if err != nil {
+	if m.Log == nil {
 		return err
 	}
 	r.Began, r.Machines = d.traffic.Began(), m.ByWorker
@@ -231,7 +243,7 @@ func (d *drill) underTraffic(ctx context.Context, f func() error) error {
 	r.DurationS, r.FirstError = report.Seconds(m.Took), m.FirstError
 	r.SetTraffic(m.Log)
 	r.CalmOpsPerCPU = traffic.PerCPU(float64(m.Log.Phase(report.Calm).Ended), d.calmCPU)
-	return nil
+	return err
 }
 
 // enter starts a phase.

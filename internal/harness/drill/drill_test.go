@@ -101,7 +101,7 @@ func TestTwoWorkersPassTheHardCase(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, r := range reports {
-		if s := r.Checksums; r.Wrong > 0 || r.BadDiscarded < 2000 || r.LateRepairS == 0 || r.UndoS == 0 || len(s) != 4 || r.UndoFailure != "" || s[0].Rows != 2000 || s[1].Rows != 2000 {
+		if s := r.Checksums; r.Wrong > 0 || r.BadDiscarded < 2000 || r.LateRepairS == 0 || r.UndoS == 0 || len(s) != 5 || r.UndoFailure != "" || s[0].Rows != 2000 || s[1].Rows != 2000 {
 			t.Errorf("%v\n%+v\n%+v", r, r.Repair, s)
 		}
 	}
@@ -114,7 +114,7 @@ func TestTheHardCaseIsJudgedThoughItsUndoFails(t *testing.T) {
 	c.Hard, c.Corrupt, c.Scattered = true, c.Invoices, 30
 	c.undoes = 99 // there is none
 	r := mustPass(t, c)
-	if s := r.Checksums; r.UndoFailure == "" || len(s) != 3 || s[1].Rows != 2000 {
+	if s := r.Checksums; r.UndoFailure == "" || len(s) != 4 || s[1].Rows != 2000 {
 		t.Errorf("%+v\n%+v", r.Repair, s)
 	}
 }
@@ -200,6 +200,22 @@ func TestAnInterruptEndsTrafficWithAReport(t *testing.T) {
 		}
 	}
 	if r, err := Run(ctx, c); err != nil || r.Wrong > 0 || r.Failed > 0 || r.Ops == 0 {
+		t.Errorf("%v, %v", r, err)
+	}
+}
+
+func TestADrillThatFailsStillReportsItsTraffic(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c := small(t)
+	c.Client = connect(t, devtest.Start(t, devcluster.Options{Nodes: 1}))
+	c.Tell = func(line string) {
+		if strings.HasSuffix(line, "as rewind 1.") {
+			cancel()
+		}
+	}
+	if r, err := Run(ctx, c); err == nil || r == nil || r.Failure != err.Error() || r.Checked == 0 || len(r.Timeline) == 0 || !strings.Contains(r.String(), "Unfinished") {
 		t.Errorf("%v, %v", r, err)
 	}
 }

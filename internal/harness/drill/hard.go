@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/text"
 	"github.com/ebbkv/ebb/internal/harness/drill/dataset"
@@ -18,8 +20,10 @@ import (
 
 // hardCase is the story for more data than one client can read. Each reading of the past is shared by all the workers, and runs beside a rewind.
 //
-//	scattered damage, overwrite of all, rest, repair by tag | rewind, settling   | undo               | its settling     | (traffic stops)
-//	                                                        | read as of before  | read as of rewind  | read as of undo  | read the present
+// Each is judged as soon as it has ended, so that no later failure hides it.
+//
+//	scattered damage, overwrite of all, rest, repair by tag | rewind, settling                      | undo             | its settling    | (traffic stops)
+//	                                                        | read as of before, then of the rewind | read the damage  | read as of undo | read the present
 func (d *drill) hardCase(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -156,7 +160,7 @@ func (d *drill) readStrays(ctx context.Context, done rewound) error {
 	return nil
 }
 
-// rewindAll takes back everything since before, and returns once that has settled and the data has been read as of then.
+// rewindAll takes back everything since before, and returns once that has settled and the data has been read as of then and of the rewind.
 func (d *drill) rewindAll(ctx context.Context, before client.Timestamp) (rewound, error) {
 	r := &d.report.Repair
 	if err := d.announce(ctx, report.Rewind); err != nil {
@@ -175,29 +179,43 @@ func (d *drill) rewindAll(ctx context.Context, before client.Timestamp) (rewound
 	if err := d.announce(ctx, report.Settle); err != nil {
 		return done, err
 	}
-	if _, err := team.Lead(ctx, d.team, func() (bool, error) { return true, d.awaitSettling(ctx, done) }); err != nil {
+	ctx, cancel := context.WithCancel(ctx)
+	var settling errgroup.Group
+	defer func() { cancel(); _ = settling.Wait() }() // its error counts only if nothing else has failed
+	if d.team.Leads() {
+		settling.Go(func() error { return d.awaitSettling(ctx, done) })
+	}
+	read, err := judge()
+	if err != nil {
+		return done, err
+	}
+	r.ScanRows, r.ScanS, r.RepairS = read.Rows, read.Seconds, r.RewindS
+	if _, err := d.readPast(ctx, "the invoices after the rewind", client.Timestamp(done.At))(); err != nil {
 		return done, err
 	}
 	if r.Effect, err = d.effect(ctx, done.Rewind); err != nil {
 		return done, err
 	}
-	read, err := judge()
-	r.ScanRows, r.ScanS, r.RepairS = read.Rows, read.Seconds, r.RewindS
+	_, err = team.Lead(ctx, d.team, func() (bool, error) { return true, settling.Wait() })
 	return done, err
 }
 
-// undoAll undoes the rewind, and returns once the data has been read as each left it. An undo that fails is only noted, so that the rest is still judged.
+// undoAll undoes the rewind by the default rule, and returns once the data has been read as that found it and as the undo left it.
+// An undo that fails is only noted, so that the rest is still judged.
 func (d *drill) undoAll(ctx context.Context, repair rewound) error {
 	if err := d.announce(ctx, report.Undo); err != nil {
 		return err
 	}
-	judge := d.readPast(ctx, "the invoices after the rewind", client.Timestamp(repair.At))
-	done, err := d.rewind(ctx, report.Undo, &d.report.UndoS, "Undid it", undoKeyByKey(cmp.Or(d.undoes, repair.ID), "drill: undo the repair"), record.Rewind{To: repair.At - 1, Only: repair.Tag})
+	judge := d.readPast(ctx, "the invoices before the rewind", client.Timestamp(repair.At-1))
+	plan := client.RewindPlan{Undo: cmp.Or(d.undoes, repair.ID), Reason: "drill: undo the repair"}
+	done, err := d.rewind(ctx, report.Undo, &d.report.UndoS, "Undid it", plan, record.Rewind{})
 	if d.report.UndoFailure = done.Failure; done.Failure != "" {
 		d.tell("The undo failed: %s", done.Failure)
 		d.record.Release()
 	} else if err == nil {
-		err = d.enterInRecord(ctx, done)
+		if err = d.decide(ctx, d.data.Damaged, done.At); err == nil {
+			d.record.ApplyUndo(repair.Rewind, done.At, done.Tag)
+		}
 	}
 	if err == nil {
 		err = d.announce(ctx, report.Read)

@@ -66,7 +66,7 @@ func (d *drill) undoAndRedo(ctx context.Context, plan client.RewindPlan, repair 
 	return err
 }
 
-// undoKeyByKey plans an undo by the rule that the record models. The ledger's incident checks the other rules.
+// undoKeyByKey plans an undo that cuts transactions. The hard case and the ledger's incident check the other rules.
 func undoKeyByKey(id uint64, reason string) client.RewindPlan {
 	return client.RewindPlan{Undo: id, Dependents: client.CutTransactions, Reason: reason}
 }

@@ -153,12 +153,8 @@ func (d *drill) load(ctx context.Context) error {
 // bulk describes this worker's share of a bulk write, and shows its progress until stop is called.
 func (d *drill) bulk(verb string, rate float64) (_ traffic.Bulk, stop func()) {
 	var done atomic.Int64
-	var patience time.Duration
-	if d.Hard { // the run is too long to lose to one slow machine, and the traffic beside it shows any stall
-		patience = 5 * time.Minute
-	}
 	return traffic.Bulk{
-		Splits: d.data.Splits(d.Ranges, d.OtherRanges), Rate: rate / float64(d.Workers), Width: bulkWidth, Patience: patience,
+		Splits: d.data.Splits(d.Ranges, d.OtherRanges), Rate: rate / float64(d.Workers), Width: bulkWidth,
 		Progress: func(keys int) { done.Add(int64(keys)) },
 	}, d.Progress(func() string { return text.Count(done.Load(), "key") + " " + verb })
 }

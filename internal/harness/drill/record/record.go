@@ -69,11 +69,12 @@ type slot struct {
 
 type shard struct {
 	sync.Mutex
-	slots    []slot
-	arena    []entry
-	open     map[openKey]openWrite
-	deferred []read
-	checked  int64
+	slots     []slot
+	arena     []entry
+	open      map[openKey]openWrite
+	deletions map[deletion]dataset.WriteID
+	deferred  []read
+	checked   int64
 }
 
 // Record is one worker's record. It is safe for concurrent use.
@@ -99,7 +100,7 @@ type Record struct {
 func New(data *dataset.Set) *Record {
 	r := &Record{Run: rand.Uint32(), data: data}
 	for i := range r.shards {
-		r.shards[i].open = map[openKey]openWrite{}
+		r.shards[i].open, r.shards[i].deletions = map[openKey]openWrite{}, map[deletion]dataset.WriteID{}
 	}
 	return r
 }

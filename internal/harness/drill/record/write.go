@@ -104,6 +104,9 @@ func (r *Record) enter(h history, o openWrite, at int64) {
 	if at <= o.floor {
 		r.wrong(h.key, "write %d committed at %d, in the past: the key was already known up to %d", o.ID, at, o.floor)
 	}
+	if o.deletes {
+		h.deletions[deletion{h.key, at}] = o.ID
+	}
 	r.insert(h, o.version(at))
 }
 

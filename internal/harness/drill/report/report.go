@@ -45,6 +45,8 @@ type Report struct {
 	LoadS    float64 `json:"load_s"`
 
 	record.Verdict
+	// Failure says why the drill did not finish. The report then has only what one worker saw until then.
+	Failure string `json:"failure,omitempty"`
 
 	Began      time.Time `json:"began"` // the start of the timeline
 	Offered    float64   `json:"offered_per_s"`

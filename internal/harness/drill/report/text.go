@@ -30,12 +30,15 @@ func (r *Report) String() string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&b, "%-16s %s\n", label, fmt.Sprintf(format, args...))
 	}
+	if r.Failure != "" {
+		line("Unfinished", "the figures are this worker's, up to the failure")
+	}
 	line("Wrong answers", "%s of %s checked", text.Number(r.Wrong), text.Number(r.Checked))
 	for _, example := range r.Examples {
 		line("", "%s", example)
 	}
 	switch {
-	case r.Corrupt == 0:
+	case r.Corrupt == 0 || r.Failure != "":
 	case r.Ledger != nil:
 		r.ledgerLines(line)
 	default:

@@ -27,7 +27,6 @@ type Bulk struct {
 	Splits   []dataset.Key  // no batch crosses one
 	Rate     float64        // keys a second; 0 for as fast as the store goes
 	Width    int            // batches in flight
-	Patience time.Duration  // with a store that is busy, for each batch; 0 for a minute
 	Keys     int            // in each batch; 0 for as many as suit an import
 	Progress func(keys int) // called with the size of each batch, from any goroutine
 }
@@ -66,7 +65,7 @@ func (c *Client) bulk(ctx context.Context, b Bulk, tag record.Tag, wanted func(d
 		}
 		group.Go(func() error {
 			var at int64
-			err := whileBusy(inner, cmp.Or(b.Patience, bulkTimeout), func(ctx context.Context) (err error) {
+			err := WhileBusy(inner, func(ctx context.Context) (err error) {
 				at, err = c.Write(ctx, tag, batch...)
 				return err
 			})
@@ -87,11 +86,7 @@ func (c *Client) bulk(ctx context.Context, b Bulk, tag record.Tag, wanted func(d
 
 // WhileBusy calls f again after each ErrBusy, such as when the store is behind with compaction, for up to a minute.
 func WhileBusy(ctx context.Context, f func(context.Context) error) error {
-	return whileBusy(ctx, bulkTimeout, f)
-}
-
-func whileBusy(ctx context.Context, patience time.Duration, f func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
 	for {
 		if err := f(ctx); !errors.Is(err, ErrBusy) || Sleep(ctx, 200*time.Millisecond) != nil {
