@@ -212,3 +212,13 @@ The second had only 7,000 puts a second beside it. None failed, and the slowest 
 
 **Backlogs outlived their use.** Five minutes after the overwrite, with no replica behind, nodes still held up to 5 GB of them. They give way on a full disk, so nothing failed, and I did not look further.
 Collection freed 23 MB on the median node, since the pins needed all the rest. That node ended with 21 GB on its disk.
+
+## The fifth run: its questions
+
+They were written before any machine was borrowed. Every earlier undo of this size cut transactions, since the drill's record knew no other rule. The record now works out the default one, from its own list of who wrote what.
+The [rounds](rounds-that-converge.md) have changed too. One machine cannot give them 1,400 ranges behind a slow network, or a plan that grows for ten minutes on starved hosts. The cluster is the second run's 54 servers, on which the undo twice failed.
+
+1. Does the default undo of 209 GB commit under traffic, in how many attempts, and what does it cost the writers?
+2. Is every key right as of before the overwrite, before the rewind, after it, and after the undo?
+3. Does any node of a release's build pass its `--memory`?
+4. Do writes still time out while the rewind settles, and what do they wait for? Do the bulk writes get by with a minute's patience?
