@@ -19,17 +19,6 @@ func (s *shell) lacks(command, wrong string) error {
 	return nil
 }
 
-func TestUndoWithNothingToChangeLiftsARuling(t *testing.T) {
-	s, _ := startWith(t, devcluster.Options{Nodes: 1})
-	s.run("ebb put owed 0")
-	beforeBoth := s.now()
-	s.run("ebb txn put invoice 50 add owed 50")
-	between := s.now()
-	s.run("ebb txn put payment 50 add owed -50; ebb rewind --all --to %s --yes; ebb rewind --all --to %s --yes", between, beforeBoth)
-	s.run("for job in 2 3 3 5 1; do ebb undo $job --yes; done")
-	knownbug.Shows(t, "prints -50", s.lacks("ebb get owed", "-50"))
-}
-
 func TestRevertOfABreakUndoesItsTransactionsMend(t *testing.T) {
 	s, _ := startWith(t, devcluster.Options{Nodes: 1})
 	s.run(`ebb txn put i/1 '{"a":1,"b":1}' put i/2 '{"a":1,"b":1}'; ebb check add c --prefix i/ --require 'value.a == value.b'`)

@@ -95,3 +95,28 @@ func TestAPlainRewindPastAnUndoRevivesTheRulingInItsKeys(t *testing.T) {
 		s.run("ebb scan --all --json").has("key", left)
 	}
 }
+
+func TestAnUndoWithNothingToChangeLiftsNoRuling(t *testing.T) {
+	t.Parallel()
+	s, _ := twiceRewound(t)
+	s.run("for job in 2 3 3 5 1; do ebb undo $job --yes; done")
+	s.run("ebb scan --all --json").has("key", "owed").has("value", "0")
+	s.run("ebb undo 2 --yes; ebb undo 1 --yes")
+	s.run("ebb scan --all --json").has("value", "50 0 50 1")
+}
+
+// The undo of rewind 2 finds the invoice back already, and the undo of rewind 3 takes it off again.
+func TestTheUndoOfAPlainRewindRevivesTheRulingsThatItWentBackPast(t *testing.T) {
+	t.Parallel()
+	s, _ := startCluster(t, "p")
+	s.run("ebb put owed 0")
+	beforeBoth := s.now()
+	s.run("ebb txn put invoice 50 add owed 50")
+	between := s.now()
+	s.run("ebb txn put payment 50 add owed -50")
+	s.run("for to in %s %s %[1]s; do ebb rewind --all --to $to --yes; done", between, beforeBoth)
+	s.run("for job in 2 3 1; do ebb undo $job --yes; done")
+	s.run("ebb scan --all --json").has("key", "owed").has("value", "0")
+	s.run("ebb undo 2 --yes; ebb undo 1 --yes")
+	s.run("ebb scan --all --json").has("value", "50 0 50")
+}

@@ -9,7 +9,7 @@ func init() {
 		}},
 		inRule("an undo brings back what a later rewind chose", heeding, "!w.On && w.At > r.To &&", "false &&"),
 		fault{name: "a rewind that is undone still rules", unit: "TestUndoHeedsAPlainRewindThatWentFurtherBack", unitIn: "harness/sim", edits: []edit{
-			{planning, "if inForce {", "if inForce || true {"},
+			{planning, "if t.until == 0 {", "if true {"},
 		}},
 		fault{name: "an undo misses a ruling inside its fence", unit: "TestUndoHeedsARewindThatCommitsJustBeforeItsFence", unitIn: "harness/sim", edits: []edit{
 			{"cluster/repair/plan.go", "return p.rulings.confirm(ctx, p, commit-1)", "return nil"},

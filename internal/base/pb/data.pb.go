@@ -3227,7 +3227,7 @@ type Ruling struct {
 	// A restore wants the keys as they are, but for any writes after until.
 	Restore bool  `protobuf:"varint,7,opt,name=restore,proto3" json:"restore,omitempty"`
 	Until   int64 `protobuf:"varint,8,opt,name=until,proto3" json:"until,omitempty"`
-	// If set, the job has been undone, and rules only in the keys that the plain rewind with this commit took back to before that.
+	// If set, the job has been undone, and rules only in the keys that the plain rewind or undo with this commit took back to before that.
 	RevivedAt     int64 `protobuf:"varint,3800,opt,name=revived_at,json=revivedAt,proto3" json:"revived_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -127,8 +127,8 @@ func (r *rulings) asOf(ctx context.Context, p *Plan, at int64, next *pb.Job) (fo
 	for _, job := range r.records {
 		switch {
 		case job.At == undone && (p.Rule.Undoes != 0 || job.Id == p.undoneFix()):
-			first, _ := r.firstOfLine(job)
-			own[first] = true
+			line := r.lineOf(job)
+			own[line[len(line)-1]] = true
 		case undone < job.At && job.At <= at:
 			later = append(later, job)
 		}

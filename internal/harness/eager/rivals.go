@@ -2,7 +2,7 @@ package eager
 
 import "slices"
 
-// rival is a rewind that an undo must not reverse. If by is set, it has been undone, and that plain rewind has gone back to before then.
+// rival is a rewind that an undo must not reverse. If by is set, it has been undone, and that plain rewind, or undo of one, has gone back to before then.
 type rival struct{ job, by *Job }
 
 func (r rival) holds(w *write) bool {
@@ -20,39 +20,47 @@ func (j *Job) origin() (first *Job, inForce bool) {
 // Overruled reports whether an undo has kept a write because of another job.
 func (j *Job) Overruled() bool { return j.overruled }
 
-// lastWord returns the last job in a time that made, redid or really undid a rewind, or nil. A user has not got an undo
+// takesBack reports whether a job has really undone another, or one that the other has redone. A user has not got an undo
 // that another job stood in the way of, or that only kept what it found.
-func (s *Store) lastWord(rewind *Job, after, upTo int64) (last *Job, inForce bool) {
-	for _, j := range slices.Backward(s.jobs) {
-		first, inForce := j.origin()
-		failed := j.overruled || len(j.Kept) > 0 && len(j.Undone)+len(j.Cut) == 0
-		if first == rewind && after < j.At && j.At <= upTo && (inForce || !failed) {
-			return j, inForce
-		}
+func (j *Job) takesBack(other *Job) bool {
+	failed := j.overruled || len(j.Kept) > 0 && len(j.Undone)+len(j.Cut) == 0
+	for other != j.Undoes && other.Undoes != nil && other.Undoes.Undoes != nil {
+		other = other.Undoes.Undoes
 	}
-	return nil, false
+	return other == j.Undoes && !failed
+}
+
+// takenBack reports whether a job has been taken back in some time.
+func (s *Store) takenBack(j *Job, after, upTo int64) bool {
+	return slices.ContainsFunc(s.jobs, func(u *Job) bool { return after < u.At && u.At <= upTo && u.takesBack(j) })
 }
 
 // rivalsOf returns the rewinds that have been made or redone since an undo's victim, and stand.
 // One that went back only to after the victim was content with whatever that had done.
 func (s *Store) rivalsOf(victim *Job) (rivals []rival) {
 	own, _ := victim.origin()
-	now, undone := s.jobs[len(s.jobs)-1].At, map[*Job]int64{}
-	for _, j := range s.jobs {
-		if last, inForce := s.lastWord(j, victim.At, now); j != own && inForce {
-			rivals = append(rivals, rival{job: j})
-		} else if j != own && last != nil {
-			undone[j] = last.At
+	now := s.jobs[len(s.jobs)-1].At
+	later := slices.DeleteFunc(slices.Clone(s.jobs), func(j *Job) bool {
+		first, _ := j.origin()
+		return j.At <= victim.At || first == own
+	})
+	// stands takes a job's work to be there since some time, by itself or because another went back to it.
+	var stands func(j, by *Job, since int64)
+	stands = func(j, by *Job, since int64) {
+		first, inForce := j.origin()
+		to := first.At - 1
+		if inForce {
+			rivals, j, to = append(rivals, rival{first, by}), first, min(to, first.To)
+		}
+		for _, earlier := range later {
+			if first.plain() && earlier.At <= to && !s.takenBack(earlier, earlier.At, to) && !s.takenBack(earlier, since, now) {
+				stands(earlier, j, since)
+			}
 		}
 	}
-	for i := 0; i < len(rivals); i++ {
-		by := rivals[i].job
-		for _, j := range s.jobs {
-			if at, isUndone := undone[j]; isUndone && by.plain() && at < by.At && !slices.Contains(rivals, rival{j, by}) {
-				if _, stood := s.lastWord(j, victim.At, by.To); stood {
-					rivals = append(rivals, rival{j, by})
-				}
-			}
+	for _, j := range later {
+		if !s.takenBack(j, j.At, now) {
+			stands(j, nil, j.At)
 		}
 	}
 	return slices.DeleteFunc(rivals, func(r rival) bool { return r.job.To >= victim.At })

@@ -42,6 +42,8 @@ type ledger struct {
 	documents bool
 	// reverts says that some fixes reverse adds.
 	reverts bool
+	// undoing says that most jobs are undos, and that most others are plain.
+	undoing bool
 	// stored has the transactions that a revert may take out, oldest first.
 	stored   []storedTxn
 	requests uint64
@@ -335,14 +337,14 @@ func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 }
 
 func (l *ledger) anyPlan() (p eager.Plan, spec repair.Spec) {
-	if len(l.jobs) > 0 && l.IntN(3) == 0 {
+	if len(l.jobs) > 0 && (l.IntN(3) == 0 || l.undoing && l.IntN(3) > 0) {
 		if j := pick(l.world, l.jobs[len(l.jobs)-1], pick(l.world, l.jobs...)); j.At > l.model.threshold {
 			p = eager.Plan{Undoes: j.Job, Dependents: pick(l.world, eager.Keep, eager.Keep, eager.Cut)}
 			return p, repair.Spec{Spans: j.spec.Spans, To: j.At - 1, Rule: &pb.Rule{Undoes: j.At, Dependents: pb.Rule_Dependents(p.Dependents)}}
 		}
 	}
 	p = eager.Plan{To: l.time(l.now), Spans: pick(l.world, []eager.Span{{}}, []eager.Span{{}}, []eager.Span{l.span()})}
-	if l.IntN(5) > 0 {
+	if l.IntN(5) > 0 && (!l.undoing || l.IntN(3) == 0) {
 		p.Filter = pick(l.world, eager.Filter{Tags: []string{"bad/1"}}, eager.Filter{TagPrefixes: []string{"bad/"}}, eager.Filter{Users: []string{"v"}},
 			eager.Filter{Tags: []string{"bad/2"}, Untagged: true}, eager.Filter{Until: p.To + 4})
 		if l.upgraded && p.Until != 0 { // the model would choose the old rewinds too
