@@ -3,6 +3,7 @@ package expr
 import (
 	"fmt"
 	"regexp"
+	"slices"
 
 	"cel.dev/cel-go/common/ast"
 	celoperators "cel.dev/cel-go/common/operators"
@@ -15,12 +16,10 @@ import (
 var (
 	// unquoted matches a date, or a code with a leading zero.
 	unquoted = regexp.MustCompile(`^(?:\d{4}[-/]\d\d?[-/]\d\d?|\d\d?[-/]\d\d?[-/](?:\d{4}|\d\d)|0\d+(?:-\d+)*)\b`)
-	// hyphenated matches a month or a telephone number.
-	hyphenated = regexp.MustCompile(`^(?:\d+(?:-\d+){2,}|\d{3,}-\d{2,}|\d+-\d{3,})\b`)
-	// slashed matches a month and its year.
-	slashed = regexp.MustCompile(`^(?:[1-9]|1[0-2])/(?:19|20)\d\d\b`)
-	// joined has the pattern for each operator that stands between two whole numbers.
-	joined = map[string]*regexp.Regexp{celoperators.Subtract: hyphenated, celoperators.Divide: slashed}
+	// joined matches a month, a telephone number, and any other whole numbers with only hyphens or slashes between them.
+	joined = regexp.MustCompile(`^\d+(?:[-/]\d+)+\b`)
+	// numeric has the operators whose operands are meant as numbers.
+	numeric = []string{celoperators.Add, celoperators.Subtract, celoperators.Multiply, celoperators.Divide, celoperators.Modulo}
 )
 
 // doubtOf returns why an expression cannot mean what its writer meant, or nil.
@@ -35,11 +34,15 @@ func doubtOf(tree *ast.AST, source string) error {
 		rest := runes[min(int(place.Start), len(runes)):]
 		return string(rest[:min(len(rest), longest)])
 	}
-	for _, node := range nodesOf(tree.Expr()) {
+	operands := map[int64]bool{}
+	for _, node := range slices.Backward(nodesOf(tree.Expr())) { // each comes before its operands
 		call := node.AsCall()
 		bare := unquoted.FindString(textFrom(node))
-		if pattern := joined[call.FunctionName()]; pattern != nil && textFrom(call.Args()[1]) != "" {
-			bare = pattern.FindString(textFrom(call.Args()[0]))
+		if slices.Contains(numeric, call.FunctionName()) {
+			if first := firstOfNumbers(node); first != nil && !operands[node.ID()] {
+				bare = joined.FindString(textFrom(first))
+			}
+			operands[call.Args()[0].ID()], operands[call.Args()[1].ID()] = true, true
 		}
 		if bare != "" {
 			return fmt.Errorf(`%s would be taken for a number; if it is text, write "%[1]s", and put single quotes around the whole argument so that the shell keeps those; `+
@@ -54,4 +57,15 @@ func doubtOf(tree *ast.AST, source string) error {
 		}
 	}
 	return nil
+}
+
+// firstOfNumbers returns the first literal of an expression that only subtracts and divides whole numbers, and otherwise nil.
+func firstOfNumbers(node ast.Expr) ast.Expr {
+	call := node.AsCall()
+	if _, whole := node.AsLiteral().(types.Int); whole {
+		return node
+	} else if name := call.FunctionName(); name != celoperators.Subtract && name != celoperators.Divide || firstOfNumbers(call.Args()[1]) == nil {
+		return nil
+	}
+	return firstOfNumbers(call.Args()[0])
 }

@@ -25,5 +25,5 @@ func TestMonthsAndTelephoneNumbersNeedQuotes(t *testing.T) {
 			t.Errorf("%s gives %v", source, err)
 		}
 	}
-	wantResults(t, `2000`, map[string]string{`[12 - 2027, value*12/2000, 1/1000, value-1-800]`: `[-2015,12,0.001,1199]`})
+	wantResults(t, `2000`, map[string]string{`[12 - 2027, value*12/2000, 1 / 1000, value-1-800]`: `[-2015,12,0.001,1199]`})
 }

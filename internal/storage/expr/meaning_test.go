@@ -10,6 +10,7 @@ func TestTextWithoutQuotesIsRefusedUnlessItWasAccepted(t *testing.T) {
 	for source, want := range map[string]string{
 		`2027-03-31`: `"2027-03-31"`, `"é" + key != "" && value.due != 2027-11-30`: `"2027-11-30"`, `value.n + 2027-11-30`: `"2027-11-30"`,
 		`31/12/2027`: `"31/12/2027"`, `2027/3/1`: `"2027/3/1"`, `31-12-27`: `"31-12-27"`, `2027-11`: `"2027-11"`, `555-867-5309`: `"555-867-5309"`,
+		`2028/12`: `"2028/12"`, `2027-1`: `"2027-1"`, `3/2027`: `"3/2027"`, `key == "" ? 1-2/3 : 0`: `"1-2/3"`, `value.due == 12/28`: `"12/28"`,
 		`01067`: `"01067"`, `value.zip in [10115, 01067]`: `"01067"`, `timestamp(0).getHours("Europe/Pariss")`: "no time zone",
 	} {
 		if _, err := Compile(source, Values, Anything); !strings.Contains(fmt.Sprint(err), want) {
@@ -26,7 +27,7 @@ func TestTextWithoutQuotesIsRefusedUnlessItWasAccepted(t *testing.T) {
 		}
 	}
 	wantResults(t, `100`, map[string]string{
-		`[2027 - 3 - 31, value*100-10, value-100-10, 10-3, 100/4/5, 0, 0.05, 0x10, "2027-03-31", 2027 - 11]`: `[1993,9990,-10,7,5,0,0.05,16,"2027-03-31",2016]`,
+		`[2027 - 3 - 31, value*100-10, value-100-10, 10 - 3, value/4/5, value*(1/4), 1/4*value, 0, 0.05, 0x10, "2027-03-31", 2027 - 11]`: `[1993,9990,-10,7,5,25,25,0,0.05,16,"2027-03-31",2016]`,
 	})
 }
 
