@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
@@ -29,6 +30,10 @@ type Documents struct {
 	mu     sync.Mutex
 	stated map[string]CellType // by headerName
 	found  map[string]CellType
+
+	// keptNA says that some bare NA has been stored as text, and quotesRows that some row has text in quotes which needs none.
+	// Both are only of tables that may be R's.
+	keptNA, quotesRows atomic.Bool
 }
 
 // State gives a column's type, before anything is read.
@@ -54,6 +59,7 @@ var errExportHasKeys = errors.New("it is an export, which has its keys already; 
 
 // documentColumns are the members that one table's rows become.
 type documentColumns struct {
+	all *Documents
 	key *KeyTemplate
 	// keyCells has the column of each field of the key, or -1 for one of the partition. firstKeyCell is the first that is not.
 	keyCells     []int
@@ -63,15 +69,15 @@ type documentColumns struct {
 	prefixes     [][]byte // each name as JSON, and a colon
 	types        []CellType
 	stated       []bool
-	// quoted says which columns have a cell in quotes in the first rows, if those have all their text so.
-	quoted []bool
+	// quoted says that the first rows have a cell in quotes, and all their text so.
+	quoted bool
 	// samples, while it is not nil, gathers each column's cells in place of making rows.
 	samples [][]string
 }
 
 // columnsOf returns nil unless a header has all the columns of the key.
 func (d *Documents) columnsOf(names, header []string, partition Partition) *documentColumns {
-	c := &documentColumns{key: d.Key, firstKeyCell: -1, partition: partition.without(header)}
+	c := &documentColumns{all: d, key: d.Key, firstKeyCell: -1, partition: partition.without(header)}
 	for _, f := range d.Key.fields {
 		i := slices.Index(header, f.column)
 		if i < 0 && c.partition.index(f.column) < 0 {
@@ -107,7 +113,7 @@ func (d *Documents) chooseTypes(t *table, rows []byte, note func(string)) error 
 		}
 	}
 	t.quotesText = t.format == CSV && t.text != nil && !hasBareText(t.text) && !hasBareText(rows)
-	c.samples, c.quoted = make([][]string, len(c.names)), make([]bool, len(c.names))
+	c.samples = make([][]string, len(c.names))
 	_ = t.parse(new(chunk), rows, 1) // any fault is met again, and reported then
 	if t.header[0] == "" {
 		if err := checkRowNumbers(c.samples[0]); err != nil {
@@ -131,7 +137,7 @@ func (d *Documents) chooseTypes(t *table, rows []byte, note func(string)) error 
 		}
 		c.types, c.stated = append(c.types, d.found[name]), append(c.stated, isStated)
 		if t.quotesText && c.keepsNA(i) && bytes.Contains(rows, []byte("NA")) {
-			note(fmt.Sprintf("NA is text in the column %.80q, which --type says is text and which has no quotes", c.names[i]))
+			note(fmt.Sprintf("NA is text in the column %.80q, since --type says that it is text and the first rows have no quotes", c.names[i]))
 		}
 	}
 	if c.samples = nil; len(chosen) > 0 {
@@ -234,9 +240,15 @@ func (t *table) markNulls(record []string, quoted func(cell int) bool) error {
 		case cell == "NA" && !quoted(i):
 			if c.samples != nil || !c.keepsNA(i) {
 				record[i] = null
+			} else if err := noteEither(&c.all.keptNA, &c.all.quotesRows); err != nil {
+				return err
 			}
 		case c.samples != nil:
-			c.quoted[i] = c.quoted[i] || quoted(i)
+			c.quoted = c.quoted || quoted(i)
+		case !c.all.quotesRows.Load() && quoted(i) && !strings.ContainsAny(cell, "\",;\t\r\n") && cell == strings.TrimSpace(cell):
+			if err := noteEither(&c.all.quotesRows, &c.all.keptNA); err != nil {
+				return err
+			}
 		case c.types[i] == "" && c.names[i] != "" && !quoted(i) && typeOf([]string{cell}) == StringCells:
 			return fmt.Errorf("%q has the text %.40q without quotes, so an NA there may or may not be null; pass %s to store both as text",
 				c.names[i], cell, text.Command("--type", fmt.Sprintf("%s=%s", c.names[i], StringCells)))
@@ -245,9 +257,18 @@ func (t *table) markNulls(record []string, quoted func(cell int) bool) error {
 	return nil
 }
 
-// keepsNA reports whether a bare NA is text in a column. It is if the user says so, and the column does not quote its other text.
+// keepsNA reports whether a bare NA is text in a column. It is if the user says so, and the first rows quote no text.
 func (c *documentColumns) keepsNA(i int) bool {
-	return c.stated[i] && c.types[i] == StringCells && !c.quoted[i]
+	return c.stated[i] && c.types[i] == StringCells && !c.quoted
+}
+
+// noteEither sets one of keptNA and quotesRows, and fails if the other is set. Their rows may be read in any order.
+func noteEither(one, other *atomic.Bool) error {
+	if one.Store(true); other.Load() {
+		return errors.New(`some rows have an NA without quotes that may or may not be null, since others put their text in quotes; ` +
+			`write null as an empty cell, with na="" in R, or put the text NA in quotes`)
+	}
+	return nil
 }
 
 // fromObject makes a row of a JSON object, which keeps its bytes unless it has several lines.

@@ -10,8 +10,9 @@ import (
 
 func TestBareNAIsTextInAStatedColumnWithoutQuotes(t *testing.T) {
 	for file, want := range map[string]string{
-		"\"id\",\"land\"\n1,NA\n":           `{"id":1,"land":"NA"}`,
-		"\"id\",\"land\"\n1,NA\n2,\"DE\"\n": `{"id":1,"land":null}`,
+		"\"id\",\"land\"\n1,NA\n":             `{"id":1,"land":"NA"}`,
+		"\"id\",\"land\"\n1,NA\n2,\"DE\"\n":   `{"id":1,"land":null}`,
+		"\"id\",\"a\",\"land\"\n1,\"x\",NA\n": `{"id":1,"a":"x","land":null}`,
 	} {
 		if got, err := read(file, ReadOptions{Documents: documents(t, "{id}", "land", "string")}); err != nil || got[1] != want {
 			t.Errorf("%q gives %q, %v", file, got, err)
@@ -26,6 +27,25 @@ func TestLateBareTextAfterNAIsRefused(t *testing.T) {
 	}
 	if _, err := read(string(file)+"20000,EU\n", ReadOptions{Documents: documents(t, "{id}")}); !strings.Contains(fmt.Sprint(err), "--type 'land=string'") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestNAIsNeverTextInOnePlaceAndNullInAnother(t *testing.T) {
+	const header = "\"id\",\"land\"\n"
+	bare, quoted := header+"1,NA\n", header+"2,\"DE\"\n3,NA\n"
+	for _, files := range [][]string{{bare, quoted}, {quoted, bare}, {header + strings.Repeat("1,NA\n", 40_000) + "2,\"DE\"\n"}} {
+		var err error
+		opts := ReadOptions{Documents: documents(t, "{id}", "land", "string")}
+		for _, file := range files {
+			_, err = read(file, opts)
+		}
+		if !strings.Contains(fmt.Sprint(err), `na=""`) {
+			t.Errorf("%.40q gives %v", files, err)
+		}
+	}
+	file := header + strings.Repeat("1,NA\n", 40_000) + "2,EU\n3,\"Korea, South\"\n"
+	if _, err := read(file, ReadOptions{Documents: documents(t, "{id}", "land", "string")}); err != nil {
+		t.Errorf("quotes that a cell needs give %v", err)
 	}
 }
 
