@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -93,7 +95,7 @@ func (cs Checks) Breaks(ctx context.Context, name string, opts BreakOptions) ite
 
 // Narrow returns a plan that chooses, of the transactions that the given one does, only those whose breaks of a check nobody has mended.
 // It puts their ids in Filter.List, so the repair takes back none that the check judges later. If none is left, the error is ErrNotFound.
-// It is ErrConflict if later writes have built on a break, so that taking it back may not help, or if that would delete rows under a Require.
+// It is ErrConflict if later writes have built on a break, so that taking it back may not help, or if that would delete or break rows under a Require.
 func (cs Checks) Narrow(ctx context.Context, name string, plan RewindPlan) (RewindPlan, error) {
 	if plan.Undo != 0 || plan.Filter.ByID() {
 		return RewindPlan{}, errorf(ErrInvalid, "a check's breaks cannot be chosen in an undo, or among named transactions")
@@ -102,19 +104,35 @@ func (cs Checks) Narrow(ctx context.Context, name string, plan RewindPlan) (Rewi
 	if err != nil {
 		return RewindPlan{}, err
 	}
-	ids, err := cs.damagers(ctx, c, plan)
+	damage, err := cs.damageOf(ctx, c, plan)
 	if err != nil {
 		return RewindPlan{}, err
 	}
-	list, err := NewTransactionList(ids)
-	if plan.Filter.List = list; err != nil { // the given plan would take back too much
+	ids := map[TransactionID]bool{}
+	for _, b := range damage {
+		id, err := b.id()
+		if ids[id] = true; err != nil {
+			return RewindPlan{}, err
+		}
+	}
+	var others []string
+	if c.Require != "" {
+		others, err = cs.otherRows(ctx, c, plan.Filter, damage, ids)
+	}
+	if err == nil {
+		plan.Filter.List, err = NewTransactionList(slices.Collect(maps.Keys(ids)))
+	}
+	if err == nil && len(others) > 0 {
+		err = cs.refuseNewBreaks(ctx, c, plan, others)
+	}
+	if err != nil { // the given plan would take back too much
 		plan = RewindPlan{}
 	}
 	return plan, err
 }
 
-// damagers returns the transactions that a plan chooses, and whose breaks are still damage.
-func (cs Checks) damagers(ctx context.Context, c Check, plan RewindPlan) (ids []TransactionID, _ error) {
+// damageOf returns the breaks that a plan chooses, and that are still damage.
+func (cs Checks) damageOf(ctx context.Context, c Check, plan RewindPlan) ([]Break, error) {
 	var breaks []Break
 	commits := 0
 	for b, err := range cs.Breaks(ctx, c.Name, BreakOptions{From: plan.To, Until: min(cmp.Or(plan.Filter.Until, c.Checked), c.Checked), Tag: plan.Filter.onlyTag()}) {
@@ -133,24 +151,10 @@ func (cs Checks) damagers(ctx context.Context, c Check, plan RewindPlan) (ids []
 		return nil, errorf(ErrNotFound, "none of those writes has broken the check %q since it was last cleared", c.Name)
 	}
 	damage, err := cs.damageIn(ctx, c, breaks)
-	if err != nil {
-		return nil, err
-	} else if len(damage) == 0 {
-		return nil, errorf(ErrNotFound, "all that those writes broke has been mended since")
+	if err == nil && len(damage) == 0 {
+		err = errorf(ErrNotFound, "all that those writes broke has been mended since")
 	}
-	seen := map[TransactionID]bool{}
-	for _, b := range damage {
-		id, err := b.id()
-		if err != nil {
-			return nil, err
-		} else if !seen[id] {
-			ids, seen[id] = append(ids, id), true
-		}
-	}
-	if c.Require != "" {
-		err = cs.refuseCreations(ctx, c, plan.Filter, damage[0].At-1, seen)
-	}
-	return ids, err
+	return damage, err
 }
 
 // id returns what a repair must choose to take the break back.

@@ -16,6 +16,9 @@ import (
 // A break is damage only until its row passes again, or its group's sum is zero. Taking it back is known to help only if nothing
 // has built on it since. This file finds the breaks that are still damage, and refuses where it cannot know.
 
+// rowsInScan is how many rows are judged at once.
+const rowsInScan = 500
+
 // damageIn returns, in their order, those of some breaks that are still damage.
 func (cs Checks) damageIn(ctx context.Context, c Check, breaks []Break) (damage []Break, err error) {
 	find := cs.brokenRows
@@ -44,7 +47,6 @@ func (cs Checks) damageIn(ctx context.Context, c Check, breaks []Break) (damage 
 
 // brokenRows returns the places of the breaks whose rows still fail as they left them.
 func (cs Checks) brokenRows(ctx context.Context, c Check, breaks []Break) (map[int]bool, error) {
-	const rowsInScan = 500
 	last, open := map[string]int{}, map[int]bool{} // a row that broke again had been mended
 	for i, b := range breaks {
 		last[string(b.Key)] = i
@@ -55,19 +57,11 @@ func (cs Checks) brokenRows(ctx context.Context, c Check, breaks []Break) (map[i
 	}
 	fields := fieldsOfRule(c.Require)
 	for some := range slices.Chunk(slices.Sorted(maps.Keys(last)), rowsInScan) {
-		spans := each(some, func(key string) Span { return Span{Start: []byte(key), End: []byte(key + "\x00")} })
-		passes := map[string]bool{}
-		for row, err := range cs.c.Scan(ctx, spans, ScanOptions{At: now, Where: c.Require, KeysOnly: true}).All() {
-			if passes[string(row.Key)] = true; err != nil {
-				return nil, err
-			}
+		rows, err := cs.failing(ctx, c, some, ScanOptions{At: now})
+		if err != nil {
+			return nil, err
 		}
-		for row, err := range cs.c.Scan(ctx, spans, ScanOptions{At: now}).All() {
-			if err != nil {
-				return nil, err
-			} else if passes[string(row.Key)] {
-				continue
-			}
+		for _, row := range rows {
 			i := last[string(row.Key)]
 			if open[i] = true; row.At == breaks[i].At {
 				continue
@@ -81,6 +75,26 @@ func (cs Checks) brokenRows(ctx context.Context, c Check, breaks []Break) (map[i
 		}
 	}
 	return open, nil
+}
+
+// failing returns those of some rows that exist and do not pass.
+func (cs Checks) failing(ctx context.Context, c Check, rows []string, opts ScanOptions) (failing []Row, _ error) {
+	spans, passes, judged := each(rows, func(key string) Span { return Key([]byte(key)) }), map[string]bool{}, opts
+	judged.Where, judged.KeysOnly = c.Require, true
+	for row, err := range cs.c.Scan(ctx, spans, judged).All() {
+		if passes[string(row.Key)] = true; err != nil {
+			return nil, err
+		}
+	}
+	for row, err := range cs.c.Scan(ctx, spans, opts).All() {
+		if err != nil {
+			return nil, err
+		} else if !passes[string(row.Key)] {
+			row.Key, row.Value = bytes.Clone(row.Key), bytes.Clone(row.Value)
+			failing = append(failing, row)
+		}
+	}
+	return failing, nil
 }
 
 var useOfValue = regexp.MustCompile(`\bvalue\b(?:\.(\w+)(\s*\()?)?`)
@@ -182,13 +196,63 @@ func (cs Checks) sumsOf(ctx context.Context, c Check, groups []string) (map[stri
 	return sums, nil
 }
 
-// refuseCreations fails if one of some transactions, which a filter chooses after a time, created a row of the check.
-func (cs Checks) refuseCreations(ctx context.Context, c Check, filter Filter, after Timestamp, ids map[TransactionID]bool) error {
-	for t, err := range cs.c.Transactions(ctx, c.Spans, TransactionQuery{From: after, Filter: filter, Where: "before == null"}).All() {
+// otherRows returns, in order, the rows of a check that some transactions wrote beside their damage. It fails if one of them created a row.
+func (cs Checks) otherRows(ctx context.Context, c Check, filter Filter, damage []Break, ids map[TransactionID]bool) ([]string, error) {
+	q := TransactionQuery{From: damage[0].At - 1, To: damage[len(damage)-1].At, Filter: filter}
+	created := q
+	created.Where = "before == null"
+	for t, err := range cs.c.Transactions(ctx, c.Spans, created).All() {
+		if err != nil {
+			return nil, err
+		} else if ids[t.ID] {
+			return nil, errorf(ErrConflict, "transaction %s created rows, and taking it back would delete them", t.ID)
+		}
+	}
+	rows := map[string]bool{}
+	for t, err := range cs.c.Transactions(ctx, c.Spans, q).All() {
+		if err != nil {
+			return nil, err
+		}
+		for _, w := range t.Writes {
+			if ids[t.ID] && w.Span == nil {
+				rows[string(w.Key)] = true
+			}
+		}
+	}
+	for _, b := range damage {
+		delete(rows, string(b.Key))
+	}
+	return slices.Sorted(maps.Keys(rows)), nil
+}
+
+// refuseNewBreaks fails if the revert of what a plan chooses would leave one of some rows failing, which does not fail now.
+func (cs Checks) refuseNewBreaks(ctx context.Context, c Check, plan RewindPlan, rows []string) error {
+	revert, err := cs.c.Fixes().prepare(ctx, FixPlan{
+		Spans: plan.Spans, To: plan.To, Filter: plan.Filter, Leave: plan.Leave, IgnoreAlwaysLeave: plan.IgnoreAlwaysLeave, Revert: new(Revert),
+	}, cs.c.router.Hold)
+	if err != nil {
+		return err
+	}
+	defer revert.pin.Release()
+	view, err := cs.c.plans().view(ctx, revert.question(), "")
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(rows, rowsInScan) {
+		after, err := cs.failing(ctx, c, some, ScanOptions{AfterRewind: view})
 		if err != nil {
 			return err
-		} else if ids[t.ID] {
-			return errorf(ErrConflict, "transaction %s created rows, and taking it back would delete them", t.ID)
+		} else if len(after) == 0 {
+			continue
+		}
+		before, err := cs.failing(ctx, c, some, ScanOptions{At: view.At()})
+		if err != nil {
+			return err
+		}
+		for _, row := range after {
+			if !slices.ContainsFunc(before, func(r Row) bool { return bytes.Equal(r.Key, row.Key) }) {
+				return errorf(ErrConflict, "those transactions also wrote %s, and taking them back would break that row", text.Value(row.Key))
+			}
 		}
 	}
 	return nil

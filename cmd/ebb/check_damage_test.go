@@ -28,6 +28,27 @@ func TestRevertOfBreaksChoosesOnlyWhatItMends(t *testing.T) {
 	s.run("ebb scan --prefix i/ --where 'value.a == value.b' --json").has("value", `{"a":2,"b":2} {"a":1,"b":1,"c":1}`)
 }
 
+func TestRevertOfBreaksBreaksNoOtherRow(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run(`for k in 1 2 3 4 5 6 7 8 9; do ebb put i/$k '{"a":4,"b":5}'; done; ebb put i/2 '{"a":9,"b":5}'; ebb put i/4 text`)
+	s.run("ebb check add order --prefix i/ --require 'value.a <= value.b'")
+	const broken = `'{"a":6,"b":5}'`
+	s.run(`ebb txn --tag mends put i/1 %s put i/2 '{"a":9,"b":9}'; ebb txn --tag deletes put i/3 %[1]s del i/4`, broken)
+	s.run(`ebb txn --tag bears put i/5 %s put i/6 '{"a":0,"b":5}'; ebb put i/6 '{"a":0,"b":2}'`, broken)
+	s.run(`ebb txn --tag harmless put i/7 %s put i/8 '{"a":1,"b":5}' del i/9`, broken)
+	s.awaitJudged("order")
+	for tag, row := range map[string]string{"mends": "i/2", "deletes": "i/4", "bears": "i/6"} {
+		s.exits(1, "ebb fix --revert --all --only-tag %s --breaks-of order --yes", tag).says(row, "would break that row")
+	}
+	s.exits(1, "ebb rewind --all --only-tag mends --breaks-of order --yes").says("would break that row")
+	if shown := s.run("ebb check show order || true").stdout; strings.Contains(shown, "--only-tag mends --revert") {
+		t.Errorf("the revert is offered:\n%s", shown)
+	}
+	s.run("ebb fix --revert --all --only-tag harmless --breaks-of order --yes")
+	s.run(`ebb scan --prefix i/ --where 'value.a == 4' --json`).has("key", "i/7 i/8 i/9")
+}
+
 func TestRewindOfBreaksKeepsWhatIsMended(t *testing.T) {
 	t.Parallel()
 	s, _ := startWith(t, devcluster.Options{Nodes: 1})

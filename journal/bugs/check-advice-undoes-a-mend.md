@@ -1,11 +1,15 @@
-# A check's revert undoes a mend in the same transaction (open)
+# A check's revert undid a mend in the same transaction
 
 **Found by** an independent test of checks' advice.
 
-**How it shows.** One transaction breaks a row and mends another. The printed revert takes both back, and says nothing of the row that fails again.
+**How it showed.** One transaction broke a row and mended another. The printed revert took both back, and said nothing of the row that failed again.
 
-**Cause.** `damageIn` looks only at the rows that a transaction broke.
+**Cause.** `--breaks-of` looked only at the rows that a transaction broke.
 
-**Not fixed yet.** No attempt has been built. To try: judge every row of the check as the preview would leave it, and withhold the offer if one newly fails.
+**Fix.** If the chosen transactions wrote any other row of the check, their revert is previewed, and those rows are judged as it would leave them. If one would newly fail, `--breaks-of` refuses and names it, and the check offers no revert.
 
-**Test.** `TestRevertOfABreakUndoesItsTransactionsMend` is expected to fail.
+**Not chosen.** Asking whether each row failed just before its transaction needs no preview. But it misses a row that passed both before and after, and that a later write has changed in another field, so that only the merged value fails.
+
+**Cost.** One more listing of the chosen transactions, and one more preview if they wrote other rows of the check. A rewind, or a revert of some fields, is judged as the whole revert would be. `--transactions-from` is the way past a refusal.
+
+**Test.** `TestRevertOfBreaksBreaksNoOtherRow`.
