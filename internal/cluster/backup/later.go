@@ -53,18 +53,39 @@ func (d Destination) findLater(ctx context.Context, cluster uint64, q *pb.LaterW
 		} else if cluster != anyCluster && last.Cluster != cluster {
 			return nil, pb.Errorf(pb.Code_CONFLICT, "the backups at %s are another cluster's, so what this one deleted after the damage is not known; restore without saying when that ended", d.url)
 		}
-		manifests, err := d.manifestsOfSpans(ctx, last.Id, spans)
-		if err != nil {
+		if err := d.addFilesAfter(ctx, later, last.Id, from, spans); err != nil {
 			return nil, err
-		}
-		for _, m := range manifests {
-			if m.Id.At > from {
-				later.Files = append(later.Files, m.Files...)
-			}
 		}
 		from = last.Id.At
 	}
 	return later, nil
+}
+
+// findAllLater finds the files of some spans in every backup after a timestamp, whatever time lies between their chains.
+func (d Destination) findAllLater(ctx context.Context, after int64, spans []*pb.Span) (*pb.LaterWrites, error) {
+	found, err := d.contents(ctx)
+	if err != nil {
+		return nil, err
+	}
+	chains, err := d.chains(ctx, found)
+	later := &pb.LaterWrites{After: after}
+	for _, c := range chains {
+		if err == nil && c.Newest.At > after {
+			err = d.addFilesAfter(ctx, later, c.Newest, after, spans)
+		}
+	}
+	return later, err
+}
+
+// addFilesAfter adds the files of some spans in a chain's backups after a timestamp, up to the last.
+func (d Destination) addFilesAfter(ctx context.Context, to *pb.LaterWrites, last *pb.BackupID, after int64, spans []*pb.Span) error {
+	manifests, err := d.manifestsOfSpans(ctx, last, spans)
+	for _, m := range manifests {
+		if m.Id.At > after {
+			to.Files = append(to.Files, m.Files...)
+		}
+	}
+	return err
 }
 
 // readLater adds the later changes to a page, which it may have to cut short.
@@ -81,7 +102,8 @@ func (j *Jobs) readLater(ctx context.Context, from Destination, req *pb.ReadBack
 }
 
 // NumbersSince passes on the versions of some spans after a moment, up to the latest backup, whose time it returns. It leaves out erased keys.
-// The error is CONFLICT if the backups have a gap in that time. It is LIMIT, with none passed on, if it would read more than limit bytes, unless that is 0.
+// If the backups have a gap in that time, it passes on all that they have, and the error is CONFLICT.
+// The error is LIMIT, with none passed on, if it would read more than limit bytes, unless that is 0.
 func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, limit uint64, saw func(*pb.KeyVersion)) (upTo int64, _ error) {
 	from, err := j.open(url)
 	if err != nil {
@@ -91,7 +113,10 @@ func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, a
 	if err != nil {
 		return 0, err
 	}
-	later, err := from.findLater(ctx, anyCluster, &pb.LaterWrites{After: after, UpTo: latest.At}, spans)
+	later, gap := from.findLater(ctx, anyCluster, &pb.LaterWrites{After: after, UpTo: latest.At}, spans)
+	if err = gap; pb.Is(gap, pb.Code_CONFLICT) {
+		later, err = from.findAllLater(ctx, after, spans)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -134,7 +159,7 @@ func (j *Jobs) NumbersSince(ctx context.Context, url string, spans []*pb.Span, a
 			return 0, pb.Errorf(pb.Code_LIMIT, "the backups have too many versions of these keys")
 		}
 	}
-	return latest.At, eachBlock(p.wants)
+	return latest.At, cmp.Or(eachBlock(p.wants), gap)
 }
 
 // addDeleted notes the span deletes of a file that were made in the page's time, as they were switched by its end.

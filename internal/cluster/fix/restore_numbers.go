@@ -19,7 +19,7 @@ import (
 const (
 	// mostLowered is how many numbers Lowered returns.
 	mostLowered = 1000
-	// mostSearched is the bytes of later backups that are searched for numbers which show no sign of having fallen.
+	// mostSearched is the bytes of later backups that are searched for numbers which are no counters, and show no sign of having fallen.
 	mostSearched = 32 << 20
 )
 
@@ -76,18 +76,17 @@ func (e *Env) Lowered(ctx context.Context, f *pb.Fix, q lowered.Question) (_ []*
 	if err != nil {
 		return nil, err
 	}
-	below, err := e.belowPeaks(ctx, q, p)
-	if err != nil {
-		return nil, err
-	}
 	h := &history{Env: e}
-	if otherCluster {
-		err = h.peaks(ctx, q, q.To, p)
-	} else {
+	if !otherCluster {
 		err = h.findPeaks(ctx, url, q, p)
 	}
-	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 && !h.lost && (otherCluster || isGap(err)) {
-		return nil, errUnknownPeak(f, below[i])
+	if otherCluster || isGap(err) && !h.lost {
+		if _, err := e.refuseAny(ctx, f, q, p); err != nil {
+			return nil, err
+		}
+	}
+	if otherCluster {
+		err = h.peaks(ctx, q, q.To, p)
 	}
 	for from := q.To; isGap(err); { // it goes by the history that is left
 		if from = max(from, pb.AsError(err).Earliest); pb.Is(err, pb.Code_TOO_OLD) {
@@ -103,8 +102,16 @@ func (e *Env) Lowered(ctx context.Context, f *pb.Fix, q lowered.Question) (_ []*
 	if err != nil {
 		return nil, err
 	}
-	below, err = e.belowPeaks(ctx, q, p)
-	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 && h.lost {
+	if h.lost {
+		return e.refuseAny(ctx, f, q, p)
+	}
+	return e.belowPeaks(ctx, q, p)
+}
+
+// refuseAny is belowPeaks for peaks that may be too low. It fails for a number that would have to be raised.
+func (e *Env) refuseAny(ctx context.Context, f *pb.Fix, q lowered.Question, p peaks) ([]*pb.LoweredNumber, error) {
+	below, err := e.belowPeaks(ctx, q, p)
+	if i := slices.IndexFunc(below, q.MayReissue); i >= 0 {
 		return nil, errUnknownPeak(f, below[i])
 	}
 	return below, err
@@ -197,11 +204,12 @@ func (h *history) findPeaks(ctx context.Context, url string, q lowered.Question,
 	return h.peaks(ctx, q, upTo, p)
 }
 
-// peaksInBackups returns the time of the latest backup.
+// peaksInBackups returns the time of the latest backup. If the error isGap, it has noted all that the backups have.
 func (e *Env) peaksInBackups(ctx context.Context, url string, q lowered.Question, p peaks) (upTo int64, err error) {
 	upTo, err = e.Backups().NumbersSince(ctx, url, q.Watched, q.To, mostSearched, p.sawBackedUp)
 	if pb.Is(err, pb.Code_LIMIT) {
-		upTo, err = e.Backups().NumbersSince(ctx, url, keys.Points(p.sortedKeys()), q.To, 0, p.sawBackedUp)
+		wanted := keys.Union(keys.Common(q.Counting, q.Watched), keys.Points(p.sortedKeys()))
+		upTo, err = e.Backups().NumbersSince(ctx, url, wanted, q.To, 0, p.sawBackedUp)
 	}
 	return upTo, err
 }

@@ -40,6 +40,8 @@ type Question struct {
 	// Watched are those keys, as from keys.Repair.Watched, and Counters the declared ones.
 	Watched  []*pb.Span
 	Counters keys.Counters
+	// Counting are the keys that the cluster, or until it has said the job, gives as counters.
+	Counting []*pb.Span
 	// Spans are the repair's, with those that it leaves, and Switched are those without.
 	Spans, Switched []*pb.Span
 	Rule            *pb.Rule
@@ -59,6 +61,9 @@ type Harmless struct {
 // Of returns the question for a rewind or a fix, given all its spans. It has no At.
 func Of(job *pb.Job, spans []*pb.Span, settings *pb.Settings) Question {
 	q := Question{Counters: keys.CountersOf(settings), Spans: spans, Switched: keys.Subtract(spans, job.Leave), Rule: job.Rule, To: job.To, After: job.To}
+	if q.Counting = q.Counters.Spans(); !keys.CountersAnswered(settings) {
+		q.Counting = job.Leave
+	}
 	switch {
 	case job.Rule.UndoesFormat1():
 	case job.Fix != nil && job.Fix.GetRestore() == nil && (job.Fix.GetRevert() == nil || len(job.Fix.GetRevert().Fields) > 0): // it revives no record

@@ -1,17 +1,18 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // The counter is 3 in the backup, rises to 9, and is forced down to 5. Only later backups still know of the 9.
-func TestRestoreMissesACounterThatFellLittleAmongManyVersions(t *testing.T) {
+func TestRestoreFindsACounterThatFellLittleAmongManyVersions(t *testing.T) {
 	t.Parallel()
 	restoreBeside := func(l *lab, mails int) error {
 		_, c := l.cluster(1, client.Settings{})
@@ -43,5 +44,38 @@ func TestRestoreMissesACounterThatFellLittleAmongManyVersions(t *testing.T) {
 		return nil
 	}
 	t.Run("few", func(t *testing.T) { inLab(t, func(l *lab) { l.must(restoreBeside(l, 1)) }) })
-	t.Run("over 32 MiB", func(t *testing.T) { inLab(t, func(l *lab) { knownbug.Shows(t, "left at 5", restoreBeside(l, 140)) }) })
+	t.Run("over 32 MiB", func(t *testing.T) { inLab(t, func(l *lab) { l.must(restoreBeside(l, 140)) }) })
+}
+
+// The counter is 3 in the backup, and 9 in a later chain that does not go on from it. Nothing says how high it was between them.
+func TestRestoreFindsNumbersBeyondAGap(t *testing.T) {
+	t.Parallel()
+	for _, heir := range []bool{false, true} {
+		inLab(t, func(l *lab) {
+			_, c := l.cluster(1, client.Settings{Retention: 5 * time.Second})
+			l.declareCounters(c, "n/")
+			at := l.tagged(c, "app", addTo("n/a", 3), setTo("invoice/3", 3))
+			l.backUp(c)
+			l.driver.Sleep(time.Minute)
+			l.tagged(c, "app", addTo("n/a", 6))
+			l.driver.Sleep(time.Minute)
+			_, err := c.Backup(ctx, backupURL, client.BackupOptions{Full: true})
+			if l.must(err); heir {
+				_, c = l.cluster(1, client.Settings{})
+				l.declareCounters(c, "n/")
+			}
+			_, err = c.Txn(ctx, client.Txn{Then: []client.Write{client.Delete([]byte("invoice/3")), setTo("n/a", 5)}, Force: true})
+			l.must(err)
+			l.driver.Sleep(time.Minute)
+			restore := client.FixPlan{Spans: []client.Span{client.Prefix([]byte("invoice/"))}, Restore: &client.Restoration{URL: backupURL, At: at, RaiseCounters: true}}
+			_, err = c.Fixes().Preview(ctx, restore)
+			l.check(errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "from at least 9 to 5"), "the preview ends with %v", err)
+			_, err = c.Fixes().Run(ctx, restore)
+			l.check(errors.Is(err, client.ErrRefused), "the restore ends with %v", err)
+			l.tagged(c, "operator", addTo("n/a", 4))
+			_, err = c.Fixes().Run(ctx, restore)
+			l.must(err)
+			l.expect(c, "invoice/3", "3")
+		})
+	}
 }
