@@ -90,7 +90,7 @@ func TestConditionsThatWereNotRecordedAreCounted(t *testing.T) {
 	s := newSpace(t, c)
 	plan := s.repairOf(s.set("app", map[int]string{0: "0"}), "bad")
 	s.set("bad", map[int]string{1: "bad"})
-	conditions := append(slices.Repeat([]client.Condition{client.Exists(s.key(0))}, 100), client.Exists(s.key(1)))
+	conditions := append(slices.Repeat([]client.Condition{client.Exists(s.key(0))}, 800), client.Exists(s.key(1)))
 	_, err := s.Txn(ctx, client.Txn{If: conditions, Then: []client.Write{client.Put(s.key(2), nil)}})
 	s.ok(err)
 	d, err := s.preview(plan).Doubts(ctx)

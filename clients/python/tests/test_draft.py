@@ -230,7 +230,7 @@ class DraftTest(unittest.TestCase):
             self.assertEqual(raised.exception.outcome, "applied")
             self.assertEqual(draft.fixes[0]["fix"]["fixed"], int(key == "unseen/interrupted"))
 
-    def test_known_bug_doubts_miss_a_function_that_read_absent_keys(self) -> None:
+    def test_doubts_find_a_function_that_read_absent_keys(self) -> None:
         db = self.db
 
         def pay(others: int, tx: Transaction) -> None:
@@ -241,10 +241,10 @@ class DraftTest(unittest.TestCase):
         db.put("doubt/hold", "1")
         before = db.timestamp()
         db.txn({"tag": "unhold", "then": [{"delete": "doubt/hold"}]})
-        for others in 0, 7:
+        for others in 0, 7, 80:
             db.transact(partial(pay, others), tag="pay")
         rewind = db.rewind({"spans": [{"prefix": "doubt/"}], "only_tags": ["unhold"], "to": before})
         command = [os.environ["EBB"], "rewinds", str(rewind["id"]), "--doubtful"]
         listed = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
-        self.assertIn(b"paid-0", listed)
-        self.assertNotIn(b"paid-7", listed, "if this is fixed, require that here, and update docs/known-issues.md")
+        for others in 0, 7, 80:
+            self.assertIn(f"paid-{others}".encode(), listed)

@@ -16,7 +16,9 @@ import (
 
 const (
 	// MaxPremises bounds their encoding. Of more, the first are kept, and marked as partial.
-	MaxPremises = 512
+	MaxPremises = 4096
+	// usualPremises is the size up to which they are encoded without allocating.
+	usualPremises = 512
 	// maxPremiseValue is the longest value that a premise compares with. For a longer one, it asks that the key be as it was.
 	// So it does in place of any equality, or a copy of the value would outlive its key.
 	maxPremiseValue = 64
@@ -27,7 +29,7 @@ const (
 // NotePremises sets Write.Premises in one write of a transaction's first branch, if it has any, and clears what its sender has set.
 func NotePremises(t *pb.Txn, record bool) {
 	var carrier *pb.Write
-	var room [MaxPremises + 2]byte
+	var room [usualPremises]byte
 	premises := room[:0]
 	if record && len(t.Conditions) > 0 && !t.Alone {
 		if carrier = carrierOf(t); carrier != nil {
@@ -61,25 +63,26 @@ func carrierOf(t *pb.Txn) (carrier *pb.Write) {
 	return carrier
 }
 
-// appendPremises appends the encoding of a pb.Premises. It allocates nothing.
+// appendPremises appends the encoding of a pb.Premises.
 func appendPremises(dst []byte, t *pb.Txn, own []byte) []byte {
 	const conditionsTag, partialTag = 1<<3 | 2, 2 << 3
 	for i, c := range t.Conditions {
 		overwrites := func(w *pb.Write) bool {
 			return (w.Kind == pb.Write_PUT || w.Kind == pb.Write_DELETE) && bytes.Equal(w.Key, c.Key)
 		}
+		ofOneKey := c.Target != pb.Condition_UNCHANGED_SINCE || len(c.Key) > 0 && IsPoint(&pb.Span{Start: c.Key, End: c.End})
 		// Update lists its conditions as it does its keys, and mostly writes them in that order.
-		if (c.Target != pb.Condition_UNCHANGED_SINCE || IsPoint(&pb.Span{Start: c.Key, End: c.End})) &&
-			(i < len(t.Then) && overwrites(t.Then[i]) || slices.ContainsFunc(t.Then[:min(len(t.Then), manyWrites)], overwrites)) {
+		if ofOneKey && (i < len(t.Then) && overwrites(t.Then[i]) || slices.ContainsFunc(t.Then[:min(len(t.Then), manyWrites)], overwrites)) {
 			continue
 		}
 		premise := pb.Condition{Target: c.Target, Comparison: c.Comparison, Key: c.Key, End: c.End, Value: c.Value, Number: c.Number}
-		if c.Target == pb.Condition_WRITTEN_AT && c.At != 0 || c.Target == pb.Condition_VALUE && (c.Comparison == pb.Condition_EQUAL || len(c.Value) > maxPremiseValue) {
+		if c.Target == pb.Condition_UNCHANGED_SINCE || c.Target == pb.Condition_WRITTEN_AT && c.At != 0 ||
+			c.Target == pb.Condition_VALUE && (c.Comparison == pb.Condition_EQUAL || len(c.Value) > maxPremiseValue) {
 			premise.Target, premise.Comparison, premise.Value, premise.Number = pb.Condition_UNCHANGED_SINCE, 0, nil, 0
 		}
-		if c.Target == pb.Condition_UNCHANGED_SINCE {
+		if !ofOneKey {
 			premise.Number = spanPremise
-		} else if bytes.Equal(c.Key, own) {
+		} else if premise.End = nil; bytes.Equal(c.Key, own) {
 			premise.Key = nil
 		}
 		size := premise.SizeVT()
@@ -87,7 +90,7 @@ func appendPremises(dst []byte, t *pb.Txn, own []byte) []byte {
 			return append(dst, partialTag, 1)
 		}
 		dst = binary.AppendUvarint(append(dst, conditionsTag), uint64(size))
-		dst = dst[:len(dst)+size]
+		dst = slices.Grow(dst, size)[:len(dst)+size]
 		_, _ = premise.MarshalToSizedBufferVT(dst[len(dst)-size:]) // generated marshalling has no failing path
 	}
 	return dst

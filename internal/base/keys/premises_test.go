@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -25,6 +26,24 @@ func TestPremisesAreSmallAndNeverTheSenders(t *testing.T) {
 	update := &pb.Txn{Conditions: []*pb.Condition{{Key: []byte("a"), At: 7}}, Then: []*pb.Write{{Key: []byte("a")}}}
 	if allocations := testing.AllocsPerRun(10, func() { NotePremises(update, true) }); allocations > 0 || update.Then[0].Premises != nil {
 		t.Errorf("an update has %q, and allocates %v times", update.Then[0].Premises, allocations)
+	}
+}
+
+func TestPremisesHoldASpanOfOneKeyAsThatKey(t *testing.T) {
+	txn := &pb.Txn{Then: []*pb.Write{{Key: []byte("paid")}}}
+	for i := range 85 {
+		key := Point(fmt.Appendf(nil, "doubt/tenant-0123/customer-04567/flag/%02d", i))
+		txn.Conditions = append(txn.Conditions, &pb.Condition{Target: pb.Condition_UNCHANGED_SINCE, Key: key.Start, End: key.End, At: 7})
+	}
+	NotePremises(txn, true)
+	var kept pb.Premises
+	if err := kept.UnmarshalVT(txn.Then[0].Premises); err != nil || kept.Partial || len(kept.Conditions) != len(txn.Conditions) {
+		t.Fatalf("%d conditions are kept: %v", len(kept.Conditions), err)
+	}
+	for i, c := range kept.Conditions {
+		if !IsPoint(OfPremise(c)) || string(c.Key) != string(txn.Conditions[i].Key) {
+			t.Errorf("condition %d has become %v", i, c)
+		}
 	}
 }
 
