@@ -136,6 +136,12 @@ func (c *Client) ConfirmChecks(ctx context.Context) error {
 	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Checks: true})
 }
 
+// ConfirmRepairs says that each rewind, undo and restore whose record a recovery has lost has been repeated, or is not wanted.
+// Until then no repair from before the recovery can be undone, since that could reverse such a one.
+func (c *Client) ConfirmRepairs(ctx context.Context) error {
+	return c.rescue().confirmRecovery(ctx, &pb.ConfirmRecovery{Repairs: true})
+}
+
 // ConfirmResends says that no transaction that a recovery has cut, and no repair whose record it has lost, will be sent again.
 // An error asks for it where that is needed.
 func (c *Client) ConfirmResends(ctx context.Context) error {

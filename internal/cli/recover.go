@@ -162,6 +162,7 @@ func (a adminCommands) printRecovery(r client.Recovery) error {
 	if r.Meta != nil {
 		a.printf("The meta range lacks any later change that only the lost nodes had heard of. Afterwards, look at `%s`.", strings.Join(recovery.Listings, "`, `"))
 		a.printf("Repairs from the console, or with an idempotency key, are refused until no earlier one can be sent again: %s", a.command("ranges", "confirm", "resends"))
+		a.printf("No earlier repair can then be undone until you have repeated any whose record was lost: %s", a.command("ranges", "confirm", "repairs"))
 		a.printf("Checks then freeze nobody until you have seen that none is missing or has come back: %s", a.command("ranges", "confirm", "checks"))
 		a.printf("Erasures, and the expiry of backups, then wait until you have named the URLs of all backups: %s", a.command("ranges", "confirm", "backups")+" [URL...]")
 	}

@@ -8,7 +8,7 @@ import (
 
 func confirmRecoveryCommand(a *app) *cobra.Command {
 	return &cobra.Command{
-		Use:   "confirm users | checks | counters | resends | backups [URL...]",
+		Use:   "confirm users | checks | counters | repairs | resends | backups [URL...]",
 		Short: "Vouch for what a recovery could not know",
 		Long: `Vouch for what a recovery could not know.
 
@@ -18,6 +18,9 @@ With "checks", say that ebb check lists the right ones. Those from before the re
 
 With "counters", say that no number that was lost is in use, or that you have moved each counter past those. They then take
 draws again, and new ones start at 0. If you cannot know that, run ebb counters --advance.
+
+With "repairs", say that you have repeated each rewind, undo and restore that ebb rewinds lacks or shows as lost.
+Earlier repairs can then be undone again.
 
 With "resends", say that no transaction that it has cut, and no repair whose record it has lost, will be sent again.
 Only an error asks for this, where a request cannot be told from such a one.
@@ -37,12 +40,14 @@ Old backups then expire again, so first check that ebb backup shows the right --
 				err = a.client.ConfirmChecks(ctx)
 			case args[0] == "counters" && len(args) == 1:
 				err = a.client.ConfirmCounters(ctx)
+			case args[0] == "repairs" && len(args) == 1:
+				err = a.client.ConfirmRepairs(ctx)
 			case args[0] == "resends" && len(args) == 1:
 				err = a.client.ConfirmResends(ctx)
 			case args[0] == "backups":
 				err = a.client.ConfirmBackups(ctx, args[1:]...)
 			default:
-				err = exitf(exitUsage, `give "users", "checks", "counters", "resends", or "backups" and their URLs`)
+				err = exitf(exitUsage, `give "users", "checks", "counters", "repairs", "resends", or "backups" and their URLs`)
 			}
 			if err != nil {
 				return err

@@ -29,7 +29,7 @@ An undo of the later job [as a rule](undo-that-fell-short-lifted-a-ruling.md) li
 | Give reverts rulings too | A revert tells its user to undo a rewind that has cut its transactions, and would then stand in the way. |
 
 **What it costs.** An undo lists the records in each round and once inside its fence, which holds its keys for one more read of the meta range. Until cluster version 7, one that has a ruling to heed waits.
-After the same repair has been run twice, both runs must be undone, the later first. A filtered rewind or a restore whose record a recovery has lost holds only what it wrote.
+After the same repair has been run twice, both runs must be undone, the later first.
 
 **Tests.** `TestUndoDoesNotReverseALaterPlainRewind`, `TestUndoDoesNotBringBackWhatALaterRewindChose`, `TestUndoDoesNotReverseARestoreThatFoundTheKeysRight` and `TestUndoHeedsARewindThatCommitsJustBeforeItsFence`.
 The model has the new rule, and `checkUndo` demands of the model, in a user's terms, that no key changes from what a later plain rewind left.

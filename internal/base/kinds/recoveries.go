@@ -35,7 +35,7 @@ func checkConfirmRecovery(req *pb.Request) error {
 			return err
 		}
 	}
-	return require(req, c.GetBackups() || (c.GetUsers() || c.GetResends() || c.GetChecks()) && len(c.Urls) == 0)
+	return require(req, c.GetBackups() || (c.GetUsers() || c.GetResends() || c.GetChecks() || c.GetRepairs()) && len(c.Urls) == 0)
 }
 
 func checkRecoveryStep(req *pb.Request) error {

@@ -215,7 +215,9 @@ type ConfirmRecovery struct {
 	// No write from before Settings.untraced_until, and no start of a job whose record was lost, will be sent again.
 	Resends bool `protobuf:"varint,1680,opt,name=resends,proto3" json:"resends,omitempty"`
 	// The checks are as they should be.
-	Checks        bool `protobuf:"varint,3900,opt,name=checks,proto3" json:"checks,omitempty"`
+	Checks bool `protobuf:"varint,3900,opt,name=checks,proto3" json:"checks,omitempty"`
+	// Every rewind, undo and restore whose record was lost has been repeated, or is not wanted.
+	Repairs       bool `protobuf:"varint,4700,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,13 @@ func (x *ConfirmRecovery) GetResends() bool {
 func (x *ConfirmRecovery) GetChecks() bool {
 	if x != nil {
 		return x.Checks
+	}
+	return false
+}
+
+func (x *ConfirmRecovery) GetRepairs() bool {
+	if x != nil {
+		return x.Repairs
 	}
 	return false
 }
@@ -1325,13 +1334,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\apreview\x18\x04 \x01(\bR\apreview\x12\x12\n" +
 	"\x04call\x18\x05 \x01(\x06R\x04call\x12\x15\n" +
 	"\x05probe\x18\xd1\x04 \x01(\bR\x05probe\"\x10\n" +
-	"\x0eListRecoveries\"\x89\x01\n" +
+	"\x0eListRecoveries\"\xa4\x01\n" +
 	"\x0fConfirmRecovery\x12\x14\n" +
 	"\x05users\x18\x01 \x01(\bR\x05users\x12\x18\n" +
 	"\abackups\x18\x02 \x01(\bR\abackups\x12\x12\n" +
 	"\x04urls\x18\x03 \x03(\tR\x04urls\x12\x19\n" +
 	"\aresends\x18\x90\r \x01(\bR\aresends\x12\x17\n" +
-	"\x06checks\x18\xbc\x1e \x01(\bR\x06checks\"n\n" +
+	"\x06checks\x18\xbc\x1e \x01(\bR\x06checks\x12\x19\n" +
+	"\arepairs\x18\xdc$ \x01(\bR\arepairs\"n\n" +
 	"\n" +
 	"Recoveries\x120\n" +
 	"\n" +

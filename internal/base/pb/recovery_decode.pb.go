@@ -59,6 +59,8 @@ func (m *ConfirmRecovery) decode(data []byte, borrow bool) error {
 			m.Resends = d.varint() != 0
 		case 3900:
 			m.Checks = d.varint() != 0
+		case 4700:
+			m.Repairs = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -69,6 +69,7 @@ func (m *ConfirmRecovery) CloneVT() *ConfirmRecovery {
 	r.Backups = m.Backups
 	r.Resends = m.Resends
 	r.Checks = m.Checks
+	r.Repairs = m.Repairs
 	if rhs := m.Urls; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -597,6 +598,20 @@ func (m *ConfirmRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Repairs {
+		i--
+		if m.Repairs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa5
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Checks {
 		i--
@@ -1774,6 +1789,9 @@ func (m *ConfirmRecovery) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Checks {
+		n += 4
+	}
+	if m.Repairs {
 		n += 4
 	}
 	n += len(m.unknownFields)

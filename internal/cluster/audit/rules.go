@@ -116,7 +116,7 @@ func init() {
 			when(r.GetAllowEmpty(), "allow empty"), nodes("lost", r.GetLost()...))
 	})
 	logChange[pb.Request_ConfirmRecovery]((*pb.Request).GetConfirmRecovery, func(c *pb.ConfirmRecovery) change {
-		details := []string{when(c.GetUsers(), "users"), when(c.GetBackups(), "backups"), when(c.GetResends(), "resends"), when(c.GetChecks(), "checks")}
+		details := []string{when(c.GetUsers(), "users"), when(c.GetBackups(), "backups"), when(c.GetResends(), "resends"), when(c.GetChecks(), "checks"), when(c.GetRepairs(), "repairs")}
 		for _, url := range c.GetUrls() {
 			details = append(details, place(url))
 		}

@@ -4,15 +4,15 @@ package node_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // The rewind by tag finds the bad write off already, so only its record says that it must stay off.
-func TestUndoReversesARewindWhoseRecordIsLost(t *testing.T) {
+func TestUndoWaitsWhileALaterRewindsRecordMayBeLost(t *testing.T) {
 	inLab(t, func(l *lab) {
 		c, far, key := l.atRest()
 		spans, good := []client.Span{far.Span}, l.put(c, key, "good")
@@ -20,18 +20,26 @@ func TestUndoReversesARewindWhoseRecordIsLost(t *testing.T) {
 		hasty := l.rewind(c, client.RewindPlan{Spans: spans, To: good})
 		l.driver.Sleep(5 * time.Second)
 		lost := l.starveMeta()
-		l.rewind(c, client.RewindPlan{Spans: spans, To: good, Filter: client.Filter{Tags: []string{"bad"}}})
+		byTag := client.RewindPlan{Spans: spans, To: good, Filter: client.Filter{Tags: []string{"bad"}}}
+		l.rewind(c, byTag)
 		l.stop(l.machinesOf(lost)...)
 		l.network.Divert = nil
 		l.recover(c, client.RecoverOptions{Lost: lost, AllowEmpty: true})
 		l.expect(c, key, "good")
 		l.must(c.ConfirmResends(ctx))
 
-		l.rewind(c, client.RewindPlan{Undo: hasty.ID})
-		var verdict error
-		if l.holds(c, key, "bad") == nil {
-			verdict = errors.New("the bad write is back")
+		undo := client.RewindPlan{Undo: hasty.ID}
+		_, previewErr := c.Preview(ctx, undo)
+		_, err := c.Rewind(ctx, undo)
+		for _, err := range []error{previewErr, err} {
+			l.check(errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "ebb ranges confirm repairs"), "the undo ends with %v", err)
 		}
-		knownbug.Shows(t, "is back", verdict)
+		l.expect(c, key, "good")
+
+		l.rewind(c, client.RewindPlan{Undo: l.rewind(c, byTag).ID}) // one from after the recovery needs no word
+		l.rewind(c, byTag)
+		l.must(c.ConfirmRepairs(ctx))
+		l.check(l.rewind(c, undo).Account.Kept == 1, "the undo does not keep the bad write off")
+		l.expect(c, key, "good")
 	})
 }

@@ -32,6 +32,9 @@ func (s *Service) Confirm(ctx context.Context, call *pb.Call, c *pb.ConfirmRecov
 				return err
 			}
 		}
+		if c.Repairs {
+			rewind.ConfirmRepairs(tx)
+		}
 		if c.Checks {
 			check.Confirm(tx)
 		}

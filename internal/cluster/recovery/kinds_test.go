@@ -29,7 +29,7 @@ var sources = map[string]string{
 
 	"a request that may have had one is refused":       `rewind.tokenPrefix`,
 	"it only grows, and takes all that any source has": `meta.epochKey meta.horizonKey meta.nextRangeKey meta.skippedKey rewind.lastIDKey`,
-	"the recovery, which writes it anew":               `meta.recoveryPrefix rewind.lostTokensKey check.unconfirmedKey backup.unconfirmedKey meta.forgottenKey meta.abandonedKey meta.seededByKey meta.beganKey meta.pacedKey`,
+	"the recovery, which writes it anew":               `meta.recoveryPrefix rewind.lostTokensKey rewind.lostRepairsKey check.unconfirmedKey backup.unconfirmedKey meta.forgottenKey meta.abandonedKey meta.seededByKey meta.beganKey meta.pacedKey`,
 	"nobody: its work is done again, or its user is told that it has gone": `backup.checkpointPrefix backup.restorePrefix backup.beats backup.holdPrefix backup.expiredPrefix
 		meta.hidingWaitsKey meta.purgingWaitsKey meta.confirmedKey meta.tickedKey meta.restoreKey meta.receiptPrefix meta.receiptFloorKey
 		rewind.beats rewind.priorityPrefix rewind.ticketPrefix node.formTicketPrefix rewind.lastPiecesPrefix rewind.uploadPrefix rewind.piecePrefix rewind.activePrefix

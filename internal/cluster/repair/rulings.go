@@ -19,6 +19,8 @@ type Records interface {
 	List(ctx context.Context, known []*pb.Job) ([]*pb.Job, error)
 	// Spans returns all of a job's, of which its record may have only the first few.
 	Spans(ctx context.Context, job *pb.Job) ([]*pb.Span, error)
+	// InDoubtUntil returns the time of a recovery that may have lost some, or 0 once an operator has vouched for them.
+	InDoubtUntil(ctx context.Context) (int64, error)
 }
 
 // rulings are those that the plan of an undo heeds.
@@ -66,6 +68,8 @@ func (r *rulings) advance(ctx context.Context, p *Plan, at int64) (err error) {
 	if r.apply(p) {
 		if now, err = r.asOf(ctx, p, at, nil); err != nil {
 			return err
+		} else if err = r.refuseIfLost(ctx, p); err != nil {
+			return err
 		}
 	}
 	heeds := p.Rule.Selective() && (p.env.Policy == nil || p.env.Policy().Allows(pb.GateReversals))
@@ -76,6 +80,22 @@ func (r *rulings) advance(ctx context.Context, p *Plan, at int64) (err error) {
 	}
 	r.inForce, r.heeded, r.ruledAt = now, heeds, at
 	return err
+}
+
+// refuseIfLost refuses an undo if a job that has a ruling may lack its record. It asks only at first, since a recovery ends every plan's job.
+func (r *rulings) refuseIfLost(ctx context.Context, p *Plan) error {
+	if r.ruledAt != 0 || p.Lists || p.Rule.Undoes == 0 && !slices.ContainsFunc(r.records, p.undoes) {
+		return nil
+	} else if until, err := p.env.Records.InDoubtUntil(ctx); err != nil || until <= p.To {
+		return err
+	}
+	return pb.Errorf(pb.Code_REFUSED, "a recovery may have lost the record of a later rewind, undo or restore, which this undo could then reverse: "+
+		"repeat any that `ebb rewinds` lacks or shows as lost, and run `ebb ranges confirm repairs`")
+}
+
+// undoes reports whether the spec, for which rulings apply, is the undo of a job.
+func (s Spec) undoes(job *pb.Job) bool {
+	return job.At == s.To+1 && (s.Rule.Undoes != 0 || job.Id == s.undoneFix())
 }
 
 // confirm is for inside the fence. A job that is fencing too may yet commit at an earlier timestamp.
@@ -126,7 +146,7 @@ func (r *rulings) asOf(ctx context.Context, p *Plan, at int64, next *pb.Job) (fo
 	own := map[*pb.Job]bool{}
 	for _, job := range r.records {
 		switch {
-		case job.At == undone && (p.Rule.Undoes != 0 || job.Id == p.undoneFix()):
+		case p.undoes(job):
 			line := r.lineOf(job)
 			own[line[len(line)-1]] = true
 		case undone < job.At && job.At <= at:

@@ -11,7 +11,7 @@ const notRestored = "the cluster was restored to a moment before this rewind com
 
 // BackedUp returns the prefixes of the records that a backup takes: those that outlast their jobs.
 func BackedUp() []string {
-	return []string{jobPrefix, spansPrefix, tokenPrefix, lostTokensKey, listRecordPrefix, listPiecePrefix, lastIDKey}
+	return []string{jobPrefix, spansPrefix, tokenPrefix, lostTokensKey, lostRepairsKey, listRecordPrefix, listPiecePrefix, lastIDKey}
 }
 
 // RestoreRecord changes a record from a backup to suit a cluster that is restored as of a timestamp.

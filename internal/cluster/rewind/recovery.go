@@ -69,6 +69,7 @@ func Rebuild(b *meta.Rebuilding, from *pb.RebuildMeta) error {
 		b.Tx.Delete(ticket.Key)
 	}
 	b.Tx.Put(lostTokensKey, nil)
+	b.Tx.PutMessage(lostRepairsKey, &pb.Gap{Until: from.Recovery.At})
 	b.Tx.Put(lastIDKey, encodeID(last+skippedIDs))
 	return nil
 }

@@ -71,6 +71,8 @@ func (l *ledger) List(context.Context, []*pb.Job) (records []*pb.Job, _ error) {
 
 func (l *ledger) Spans(_ context.Context, job *pb.Job) ([]*pb.Span, error) { return job.Spans, nil }
 
+func (l *ledger) InDoubtUntil(context.Context) (int64, error) { return 0, nil }
+
 // oneTask runs each task to its end as it is started, so that a seed repeats a run.
 type oneTask struct{ sched.Runtime }
 
