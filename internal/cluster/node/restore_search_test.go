@@ -50,8 +50,8 @@ func TestRestoreFindsACounterThatFellLittleAmongManyVersions(t *testing.T) {
 // The counter is 3 in the backup, and 9 in a later chain that does not go on from it. Nothing says how high it was between them.
 func TestRestoreFindsNumbersBeyondAGap(t *testing.T) {
 	t.Parallel()
-	for _, heir := range []bool{false, true} {
-		inLab(t, func(l *lab) {
+	restoreInto := func(heir bool) func(*lab) {
+		return func(l *lab) {
 			_, c := l.cluster(1, client.Settings{Retention: 5 * time.Second})
 			l.declareCounters(c, "n/")
 			at := l.tagged(c, "app", addTo("n/a", 3), setTo("invoice/3", 3))
@@ -76,6 +76,8 @@ func TestRestoreFindsNumbersBeyondAGap(t *testing.T) {
 			_, err = c.Fixes().Run(ctx, restore)
 			l.must(err)
 			l.expect(c, "invoice/3", "3")
-		})
+		}
 	}
+	t.Run("its own cluster", func(t *testing.T) { inLab(t, restoreInto(false)) })
+	t.Run("another", func(t *testing.T) { inLab(t, restoreInto(true)) })
 }
