@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func TestLoneSurvivorRefusesAReadOfThePast(t *testing.T) {
 	})
 }
 
-func TestNodeServesTimesBeforeTheWindowAfterAnOutage(t *testing.T) {
+func TestNodesServeTheWindowThatStatusGivesAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	runTimed(t, 3, func(c *timed) {
 		db, key := c.client(), inRange(0, "k")
@@ -40,10 +41,14 @@ func TestNodeServesTimesBeforeTheWindowAfterAnOutage(t *testing.T) {
 			}
 			return err
 		})
-		var verdict error
-		if _, err := db.GetAt(c.ctx, key, status.Earliest-client.Timestamp((4*time.Second).Microseconds())); err == nil {
-			verdict = fmt.Errorf("a time 4 s before the window at %v is served", status.Earliest)
+		if _, err := db.GetAt(c.ctx, key, status.Earliest.Add(-4*time.Second)); !errors.Is(err, client.ErrTooOld) {
+			t.Errorf("a time 4 s before the window at %v gives %v", status.Earliest, err)
 		}
-		knownbug.Shows(t, "before the window", verdict)
+		status, err = db.Status(c.ctx)
+		if c.must(err); status.Earliest > status.Now.Add(-10*time.Second) {
+			t.Errorf("the window begins at %v, and has lost what the outage kept", status.Earliest)
+		}
+		_, err = db.GetAt(c.ctx, key, status.Earliest.Add(3*time.Second))
+		c.must(err)
 	})
 }

@@ -27,19 +27,15 @@ type Window struct {
 	Heard time.Duration
 	// Saved says that it is the one that the node started with, whose horizon may be far behind.
 	Saved bool
-
-	// edge is where the window began at the monotonic time advanced.
-	edge     int64
-	advanced time.Duration
 }
 
-// Earliest returns the start of the retention window. Like the horizon, it moves at most twice as
-// fast as monotonic time, so a step of the clock does not make history unreadable.
+// Earliest returns the start of the retention window. It goes by the policy alone, so nodes agree however long each has run.
+// It leads the horizon by no more than that can move until the next policy, so a step of the clock does not make history unreadable.
 func (w Window) Earliest(now int64, mono time.Duration) int64 {
 	if w.Policy == nil {
 		return now - unknownRetention
 	}
-	fastest := w.edge + 2*(mono-w.advanced).Microseconds()
+	fastest := w.Policy.Horizon + 2*max(policyWait, mono-w.Heard).Microseconds()
 	return max(w.Policy.Horizon, min(now-w.Policy.Settings.GetRetention(), fastest))
 }
 
@@ -57,14 +53,6 @@ func (w Window) stillPinned(spans []*pb.Span, at, now int64) bool {
 		}
 	}
 	return len(spans) == 0
-}
-
-// Advance notes where the window begins, so that no later step of the clock can move it at once.
-func (w *Window) Advance(now int64, mono time.Duration) {
-	if w.Policy != nil {
-		w.edge = w.Earliest(now, mono)
-	}
-	w.advanced = mono
 }
 
 // earliest returns the oldest time at which all of spans may be read.

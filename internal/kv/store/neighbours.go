@@ -199,7 +199,6 @@ func (s *Store) greet(n *neighbour) bool {
 // that have changed, not the ranges held.
 func (s *Store) heartbeat() {
 	leases := s.leases
-	s.shared.Window.Advance(s.cfg.Clock.Now(), s.now())
 	s.raiseClockBound(s.cfg.Clock.Physical())
 	pressure := s.engine.Pressure()
 	s.shared.Overloaded, s.shared.Swamped = pressure >= 1, pressure >= swampedAt
