@@ -224,10 +224,12 @@ func causes(key []byte, writes []chain.Write, marked []byte) []*chain.Write {
 	var moved *chain.Write
 	for i := range writes {
 		w := &writes[i]
-		if w.Role == chain.Returns && builds(w, chain.Returns) {
+		rests := w.Role == chain.Returns && builds(w, chain.Returns)
+		if rests {
 			found[i] = moved
 		}
-		if hasMoved(w) {
+		// One that rests on a write which has moved is an exception, whether or not the page has been told so.
+		if rests && moved != nil && w.Kind != chain.Pass || hasMoved(w) && (moved == nil || w.Kind != chain.Add || w.Moved) {
 			moved = w
 		}
 	}
