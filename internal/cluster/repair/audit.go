@@ -38,6 +38,9 @@ type audited struct {
 // MarkAudited notes the plan as last solved, for Drift to compare with.
 func (p *Plan) MarkAudited() { p.audited = audited{p.At(), p.exceptions, p.account} }
 
+// Audited reports whether a plan has been marked.
+func Audited(p *Plan) bool { return p.audited.at != 0 }
+
 // namedDrift is how many transactions a Drift names.
 const namedDrift = 100
 

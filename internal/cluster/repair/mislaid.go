@@ -48,7 +48,7 @@ func (p *Plan) checkMislaid(ctx context.Context) error {
 		return p.checkUnmendable(ctx, policy.Settings.MendedHorizon)
 	}
 	if !p.exposed {
-		split, err := p.env.HasSplit(ctx)
+		split, err := persist(ctx, p.env.Runtime, p.env.HasSplit)
 		if err != nil || !split {
 			return err
 		}

@@ -94,7 +94,7 @@ func (p *Plan) whenOutside() period { return periodOf(p.wroteOutside(), p.census
 
 // Locate tries to add to the account where its transactions wrote outside the spans.
 func (p *Plan) Locate(ctx context.Context) {
-	if p.account.Outside == 0 || len(p.account.OutsidePrefixes) > 0 {
+	if p.Account().GetOutside() == 0 || len(p.account.OutsidePrefixes) > 0 {
 		return
 	}
 	ctx, cancel := p.env.Runtime.WithTimeout(ctx, locateTimeout)

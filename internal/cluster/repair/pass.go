@@ -5,11 +5,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
 )
 
@@ -41,6 +39,7 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 		return err
 	}
 	if s.meter.add(s.step, 0, division.Ranges); division.Ranges <= s.env.FewRanges && !s.byNode {
+		stop()
 		return s.run(ctx, spans, nil)
 	}
 	type unfinished struct {
@@ -53,6 +52,12 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 		Width:   s.env.wideReaders(),
 		Request: func(spans []*pb.Span) *pb.Request { return pageRequest(spans, s.at, s.query(spans, nil)) },
 		Take: func(a route.Answer) error {
+			if repeats(watched, a.Err) {
+				mu.Lock()
+				defer mu.Unlock()
+				more = append(more, unfinished{rest: a.Spans})
+				return nil
+			}
 			page := a.Response.GetPage()
 			if alive(); !page.GetMore() {
 				s.meter.add(s.step, a.Ranges, 0)
@@ -68,24 +73,10 @@ func (s pass) all(ctx context.Context, spans []*pb.Span) error {
 			return s.take(covered(a.Spans, page), page)
 		},
 	})
-	if err != nil {
+	if stop(); err != nil {
 		return err
 	}
 	return s.parallel(ctx, len(more), s.env.readers(), func(ctx context.Context, i int) error { return s.run(ctx, more[i].rest, more[i].last) })
-}
-
-// watch returns a context that ends once alive has not been called for as long as a range may take.
-func (e *Env) watch(ctx context.Context) (_ context.Context, alive, stop func()) {
-	ctx, cancel := e.Runtime.WithCancel(ctx)
-	var heard atomic.Bool
-	watcher := sched.NewGroup(e.Runtime)
-	watcher.Go(func() {
-		defer cancel()
-		for going := true; going; {
-			going = sched.Sleep(ctx, e.Runtime, patience(ctx)) && heard.Swap(false)
-		}
-	})
-	return ctx, func() { heard.Store(true) }, func() { cancel(); watcher.Wait() }
 }
 
 // run asks each range by itself.
@@ -159,7 +150,5 @@ func (p *Plan) page(ctx context.Context, spans []*pb.Span, at int64, query *pb.P
 }
 
 func (e *Env) do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
-	ctx, cancel := e.Runtime.WithTimeout(ctx, patience(ctx))
-	defer cancel()
-	return e.Router.Do(ctx, req)
+	return persist(ctx, e.Runtime, func(ctx context.Context) (*pb.Response, error) { return e.Router.Do(ctx, req) })
 }

@@ -161,7 +161,7 @@ type Reading struct {
 }
 
 // Plan is what is known of one rewind. Its methods are for one task at a time, except that those which only
-// describe it may run together. After any error it is of no more use. It must be closed.
+// describe it may run together. After an error, see Spoiled and Resume. It must be closed.
 type Plan struct {
 	Spec
 	// Job is the id of its rewind, once that has started.
@@ -172,7 +172,13 @@ type Plan struct {
 	// abridged says that every node can abridge its chains.
 	abridged bool
 	worth    worth
-	outward  outward
+	steps
+	knowledge
+}
+
+// knowledge is what a plan has read, worked out and told.
+type knowledge struct {
+	outward outward
 	// read tiles Spans with how far they have been read. unfinished is the keys that are as the last Advance left them.
 	read       []Reading
 	unfinished Reading
@@ -237,6 +243,11 @@ func begin(p *Plan, summarizes bool) {
 
 // Close gives the plan's memory back.
 func (p *Plan) Close() {
+	p.abandon()
+	release(p)
+}
+
+func release(p *Plan) {
 	p.env.used.Add(-p.held)
 	p.held = 0
 }
@@ -251,15 +262,19 @@ func (p *Plan) At() (at int64) {
 
 // Advance reads what has been written up to a timestamp, which is at least At.
 func (p *Plan) Advance(ctx context.Context, at int64) error {
+	return inStep(ctx, p, func(ctx context.Context) error { return advance(ctx, p, at) })
+}
+
+func advance(ctx context.Context, p *Plan, at int64) error {
 	began := p.env.Runtime.Mono()
-	if ctx = patient(ctx, p); p.firstRead == 0 && !p.outward.tried {
+	if p.firstRead == 0 && !p.outward.tried {
 		p.worth.began = began
 		defer p.env.reading.join(p)()
 		if p.abridged && p.discards() && p.Rule.Undoes == 0 {
 			return growOutward(ctx, p, at)
 		}
 	}
-	if err := p.rulings.advance(ctx, p, at); err != nil {
+	if err := repeatable(ctx, func(ctx context.Context) error { return p.rulings.advance(ctx, p, at) }); err != nil {
 		return err
 	}
 	meterOf(ctx).begin(pb.Progress_READING, 0)
@@ -281,8 +296,10 @@ func (p *Plan) Advance(ctx context.Context, at int64) error {
 	if err != nil {
 		return err
 	}
-	err = p.readSwitched(route.Evenly(ctx), p.read, at, false)
-	p.switchedRead = max(at, p.Rule.GetUndoes())
+	err = repeatable(route.Evenly(ctx), func(ctx context.Context) error { return p.readSwitched(ctx, p.read, at, false) })
+	if err == nil {
+		p.switchedRead = max(at, p.Rule.GetUndoes())
+	}
 	Lap(ctx, "later-rewinds")
 	return err
 }
@@ -300,6 +317,10 @@ func (p *Plan) Concerned() []*pb.Span {
 // Each part has the timestamp of its own range's fence, since a read at a later one would wait for the rewind.
 // It may be called again, for some keys that are Unfinished.
 func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
+	return inStep(ctx, p, func(ctx context.Context) error { return finish(ctx, p, fenced) })
+}
+
+func finish(ctx context.Context, p *Plan, fenced []Reading) error {
 	var spans []*pb.Span
 	for _, r := range fenced {
 		spans = append(spans, r.Spans...)
@@ -309,7 +330,7 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 	if p.unfinished.Spans = keys.Subtract(p.unfinished.Spans, keys.Normalize(spans)); len(p.unfinished.Spans) > 0 {
 		p.read = append(p.read, p.unfinished)
 	}
-	return p.parallel(patient(ctx, p), len(fenced), len(fenced), func(ctx context.Context, i int) error {
+	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
 		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since})
 	})
 }
@@ -327,10 +348,17 @@ func Unfinished(p *Plan, fenced []Reading) (rest []Reading) {
 // Confirm is for inside the fence too. It fails with ErrStale if a rewind that commits at a timestamp would tear apart
 // what another has switched since the last Advance, perhaps in keys that are not fenced, or would go against a new ruling.
 func (p *Plan) Confirm(ctx context.Context, fenced []Reading, commit int64) error {
-	if !p.rulings.apply(p) {
-		return p.readSwitched(patient(ctx, p), fenced, commit-1, true)
+	if err := p.Resume(ctx); err != nil {
+		return err
 	}
-	return p.parallel(patient(ctx, p), 2, 2, func(ctx context.Context, i int) error {
+	return p.judge(repeatable(ctx, func(ctx context.Context) error { return confirm(ctx, p, fenced, commit) }))
+}
+
+func confirm(ctx context.Context, p *Plan, fenced []Reading, commit int64) error {
+	if !p.rulings.apply(p) {
+		return p.readSwitched(ctx, fenced, commit-1, true)
+	}
+	return p.parallel(ctx, 2, 2, func(ctx context.Context, i int) error {
 		if i == 0 {
 			return p.readSwitched(ctx, fenced, commit-1, true)
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 )
 
@@ -242,9 +243,7 @@ func (e *Env) leadersOf(ctx context.Context, spans []*pb.Span) ([]uint32, error)
 	if !ok {
 		return e.peers(), nil
 	}
-	ctx, cancel := e.Runtime.WithTimeout(ctx, patience(ctx))
-	defer cancel()
-	division, err := router.Divide(ctx, spans)
+	division, err := persist(ctx, e.Runtime, func(ctx context.Context) (*route.Division, error) { return router.Divide(ctx, spans) })
 	if err != nil {
 		return nil, err
 	}

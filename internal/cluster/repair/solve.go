@@ -22,9 +22,12 @@ const (
 
 // Solve works out the exceptions and the account, as of what has been read.
 func (p *Plan) Solve(ctx context.Context) error {
+	return inStep(ctx, p, func(ctx context.Context) error { return solve(ctx, p) })
+}
+
+func solve(ctx context.Context, p *Plan) error {
 	defer Lap(ctx, "solve")
 	defer func() { p.worth.took = Worth(p) }()
-	ctx = patient(ctx, p)
 	if err := p.checkRuleSize(ctx); err != nil {
 		return err
 	}
@@ -61,8 +64,13 @@ func (p *Plan) Solve(ctx context.Context) error {
 	return p.checkFormat1(ctx)
 }
 
-// Account returns the account as of the last Solve. It is not changed afterwards, except by Locate.
-func (p *Plan) Account() *pb.Account { return p.account }
+// Account returns the account as of the last Solve, or nil while a step is running. It is not changed afterwards, except by Locate.
+func (p *Plan) Account() *pb.Account {
+	if p.running != nil {
+		return nil
+	}
+	return p.account
+}
 
 // findExceptions sets those, and counts them by the prefix through which each was first reached.
 //

@@ -67,7 +67,7 @@ func growOutward(ctx context.Context, p *Plan, at int64) error {
 	var times []int64
 	for reading := 0; sparse && reading < mostReadings && len(times) <= p.env.Suspects; reading++ {
 		p.outward = outward{suspects: &pb.Suspects{Until: at, Times: times}, tried: true}
-		if err := p.Advance(ctx, at); err != nil {
+		if err := advance(ctx, p, at); err != nil {
 			return err
 		} else if _, err := p.findExceptions(); err != nil {
 			return err
@@ -78,12 +78,12 @@ func growOutward(ctx context.Context, p *Plan, at int64) error {
 		}
 		times = slices.Compact(slices.Sorted(slices.Values(append(found, times...))))
 		summarizes := p.summary != nil
-		p.Close()
-		*p = Plan{Spec: p.Spec, Job: p.Job, env: p.env, abridged: p.abridged, worth: p.worth, staging: staging{Begin: p.Begin}}
+		release(p)
+		p.knowledge = knowledge{staging: staging{Begin: p.Begin}}
 		begin(p, summarizes)
 	}
 	p.outward = outward{tried: true}
-	return p.Advance(ctx, at)
+	return advance(ctx, p, at)
 }
 
 // isSparse reports whether the chosen writes are a small share of all since To. Otherwise one reading of everything is quicker.

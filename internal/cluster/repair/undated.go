@@ -56,7 +56,7 @@ func (p *Plan) datesOf(ctx context.Context, after, upTo int64) (*dates, error) {
 		}
 		after, upTo = min(after, known.after), max(upTo, known.upTo)
 	}
-	jobs, err := p.Later(ctx, after, upTo)
+	jobs, err := persist(ctx, p.env.Runtime, func(ctx context.Context) ([]*pb.Job, error) { return p.Later(ctx, after, upTo) })
 	if err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ type arming struct {
 	result *round
 }
 
-// armingSweeps is how many sweeps in a row a range may miss before it costs the job its plan. They outlast an election.
+// armingSweeps is how many sweeps in a row a range may miss before the job stops waiting for its plan. They outlast an election.
 const armingSweeps = 3
 
 // beginArming starts one. While that fails and is not awaited, it asks the missing ranges again. In the end it calls interrupt,

@@ -38,17 +38,23 @@ func (j *Jobs) applyAudit(ctx context.Context, plan *pb.Job, audit *pb.Audit) er
 	return nil
 }
 
-// beginPlan gives the job a plan. That of an audited job is solved as of its preview.
+// beginPlan gives the job a plan, or resumes the one that it has. That of an audited job is first solved as of its preview.
 func (c *coordinator) beginPlan(ctx context.Context) error {
-	spec, at := specOf(c.job, c.asked), c.job.Audit.GetAt()
-	spec.Later = c.later
-	if c.plan = c.previews.take(spec, at); c.plan == nil {
-		c.plan = repair.New(c.plans, spec)
+	at := c.job.Audit.GetAt()
+	if c.plan == nil {
+		spec := specOf(c.job, c.asked)
+		spec.Later = c.later
+		if c.plan = c.previews.take(spec, at); c.plan == nil {
+			c.plan = repair.New(c.plans, spec)
+		}
+		c.plan.Job = c.job.Id
+	} else if err := c.plan.Resume(ctx); err != nil {
+		return c.solveOrDrop(ctx, err)
 	}
-	if c.plan.Job = c.job.Id; at == 0 {
+	if at == 0 || repair.Audited(c.plan) {
 		return nil
 	}
-	if c.plan.At() == 0 {
+	if c.plan.Account() == nil {
 		if err := c.solveOrDrop(ctx, c.plan.Advance(ctx, at)); err != nil {
 			return err
 		}

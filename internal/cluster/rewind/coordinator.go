@@ -174,7 +174,7 @@ func (c *coordinator) attempt() {
 		held := c.rt.Mono() - began
 		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.Ranges, "plans_bytes", c.plans.Used(), "cause", r.detail())
 		c.unfence(attempt)
-		last.reading.Wait() // ending it would cost the plan
+		last.reading.Wait()
 		c.withdraw(attempt, r.detail())
 		c.setback(r.trouble)
 		if c.timeouts > 1 && c.owns(c.job) { // arming does not foresee this trouble, so leave the spans some time

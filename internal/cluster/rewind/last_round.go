@@ -20,7 +20,7 @@ import (
 //	hold ─┬─ confirm ────────┬─ stage ── decide
 //	      └─ read ── solve ──┘
 //
-// To cut a reading short would cost the plan. So one that is late costs only the attempt, and goes on once the fences are lifted.
+// A reading that is late costs only the attempt. It goes on once the fences are lifted: see repair.Plan.Resume.
 
 var (
 	errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
@@ -47,10 +47,10 @@ func (l *lastRound) begin(fenced []repair.Reading) {
 	l.start(func(ctx context.Context) { l.read(ctx, fenced) })
 }
 
-// start runs a reading. It may be late by as much as it would take to plan again.
+// start runs a reading.
 func (l *lastRound) start(read func(context.Context)) {
 	l.ended, l.due = l.rt.NewSignal(), l.rt.Mono()+l.patience()
-	ctx, cancel := l.rt.WithTimeout(l.ctx, l.patience()+repair.Worth(l.plan))
+	ctx, cancel := l.rt.WithTimeout(l.ctx, l.patience()+lastMoment) // so that await finds it late
 	l.reading.Go(func() {
 		defer l.ended.Notify()
 		defer cancel()
@@ -94,7 +94,7 @@ func (l *lastRound) decide(r *fencing) error {
 	}
 	ctx, cancel := l.rt.WithTimeout(l.ctx, l.patience())
 	defer cancel()
-	if l.plan != nil { // or the early reading has failed
+	if l.plan != nil { // or the early reading has spoiled it
 		l.start(func(ctx context.Context) {
 			if err := l.plan.Confirm(ctx, r.written, r.commit); err != nil {
 				l.verdict = l.solve(ctx, err)

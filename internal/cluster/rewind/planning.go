@@ -143,15 +143,13 @@ func (c *coordinator) checkMatch(ctx context.Context) error {
 
 // catchUp tells the ranges what each round has found while it reads the next. What the last has found goes with the fence's own round, if that is little.
 func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
-	located, solved, followed := c.staged.GetAttempt() == attempt, false, false
-	if c.plan == nil {
-		if err := c.beginPlan(ctx); err != nil {
-			return err
-		}
-		solved = c.plan.At() != 0 && c.plan.Refusal(c.job.MaxDiscards) == nil // by a preview
+	located, solved, followed := c.staged.GetAttempt() == attempt, c.plan == nil, false
+	if err := c.beginPlan(ctx); err != nil {
+		return err
 	}
-	listed := c.job.Rule.GetFilter().GetList() != nil // such a plan cannot be staged while it is advanced
-	var told uint64                                   // in the latest round
+	solved = solved && c.plan.At() != 0 && c.plan.Refusal(c.job.MaxDiscards) == nil // by a preview
+	listed := c.job.Rule.GetFilter().GetList() != nil                               // such a plan cannot be staged while it is advanced
+	var told uint64                                                                 // in the latest round
 	round := func() (err error) {
 		var unstaged error
 		staging := sched.NewGroup(c.rt)
@@ -237,12 +235,12 @@ func (c *coordinator) untilQuick(ctx context.Context, round func() error) error 
 	}
 }
 
-// solveOrDrop follows a reading that returned err. If either fails, it drops the plan.
+// solveOrDrop follows a reading that returned err. If either has spoiled the plan, it drops that.
 func (c *coordinator) solveOrDrop(ctx context.Context, err error) error {
 	if err == nil {
 		err = c.plan.Solve(ctx)
 	}
-	if err != nil {
+	if c.plan.Spoiled() {
 		c.dropPlan()
 	}
 	return err
