@@ -2,6 +2,7 @@ package kinds
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -31,8 +32,8 @@ func init() {
 	define[pb.Request_Stage](Kind{
 		Sender: NodesOnly, Service: Range, Effect: noEffect, Check: checkStage,
 		Spans: func(req *pb.Request) []*pb.Span { return req.GetStage().GetSpans() },
-		Narrow: func(req, part *pb.Request, spans []*pb.Span) { // only a fix's drop is sent to many ranges
-			part.Op = &pb.Request_Stage{Stage: &pb.Stage{Job: req.GetStage().GetJob(), Spans: spans, Fix: &pb.FixPiece{Plan: req.GetStage().GetFix().GetPlan(), Drop: true}}}
+		Narrow: func(req, part *pb.Request, spans []*pb.Span) {
+			part.Op = &pb.Request_Stage{Stage: NarrowedStage(req.GetStage(), spans)}
 		},
 	})
 	define[pb.Request_Mend](Kind{
@@ -68,10 +69,35 @@ func checkUseCache(req *pb.Request) error {
 }
 
 func checkStage(req *pb.Request) error {
-	return require(req, !isMalformedStage(req.GetStage()) && (!req.Wide || req.GetStage().GetFix().GetDrop()))
+	s := req.GetStage()
+	return require(req, !isMalformedStage(s) && (!req.Wide || s.Fix == nil || s.Fix.Drop))
+}
+
+// NarrowedStage returns what a fix's drop, or a rewind's pieces, have for some of their spans. If that is one piece, it is an ordinary Stage.
+func NarrowedStage(s *pb.Stage, spans []*pb.Span) *pb.Stage {
+	if s.Fix != nil {
+		return &pb.Stage{Job: s.Job, Spans: spans, Fix: &pb.FixPiece{Plan: s.Fix.Plan, Drop: true}}
+	}
+	part, rest := &pb.Stage{Job: s.Job, Attempt: s.Attempt, Expires: s.Expires, Spans: spans, Exceptions: s.Exceptions}, s.Pieces
+	for _, span := range spans {
+		rest = rest[sort.Search(len(rest), func(i int) bool { return keys.Below(span.Start, rest[i].Spans[0].End) }):]
+		for ; len(rest) > 0 && keys.Overlap(rest[0].Spans[0], span); rest = rest[1:] {
+			part.Pieces = append(part.Pieces, rest[0])
+		}
+	}
+	if len(part.Pieces) == 1 {
+		part.Exceptions, part.Pieces = part.Pieces[0].Exceptions, nil
+	}
+	return part
 }
 
 func isMalformedStage(s *pb.Stage) bool {
+	if len(s.GetPieces()) > 0 {
+		isOdd := func(piece *pb.Stage) bool {
+			return len(piece.GetSpans()) != 1 || !isSet(piece.Spans...) || piece.Exceptions == nil
+		}
+		return !isSet(s.Spans...) || s.Exceptions != nil || s.Fix != nil || slices.ContainsFunc(s.Pieces, isOdd)
+	}
 	return !isSet(s.GetSpans()...) || (s.Exceptions == nil) == (s.Fix == nil)
 }
 

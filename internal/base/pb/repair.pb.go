@@ -1063,7 +1063,10 @@ type Stage struct {
 	Expires    int64       `protobuf:"varint,4,opt,name=expires,proto3" json:"expires,omitempty"`
 	Exceptions *Exceptions `protobuf:"bytes,5,opt,name=exceptions,proto3" json:"exceptions,omitempty"`
 	// Set instead of exceptions by a fix, whose spans enclose the piece's keys. Since cluster version 6.
-	Fix           *FixPiece `protobuf:"bytes,6,opt,name=fix,proto3" json:"fix,omitempty"`
+	Fix *FixPiece `protobuf:"bytes,6,opt,name=fix,proto3" json:"fix,omitempty"`
+	// Set instead of exceptions in a wide request: at most one for each range, in key order. Each has only its exceptions and
+	// one span. It is never logged. Since cluster version 7.
+	Pieces        []*Stage `protobuf:"bytes,4100,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1136,6 +1139,13 @@ func (x *Stage) GetExceptions() *Exceptions {
 func (x *Stage) GetFix() *FixPiece {
 	if x != nil {
 		return x.Fix
+	}
+	return nil
+}
+
+func (x *Stage) GetPieces() []*Stage {
+	if x != nil {
+		return x.Pieces
 	}
 	return nil
 }
@@ -1955,7 +1965,7 @@ const file_repair_proto_rawDesc = "" +
 	"\tDISCARDED\x10\x01\x12\a\n" +
 	"\x03CUT\x10\x02\x12\v\n" +
 	"\x06UNDONE\x10\xa0\x01\x12\x0e\n" +
-	"\tCOMMITTED\x10\xa1\x01\"\xc9\x01\n" +
+	"\tCOMMITTED\x10\xa1\x01\"\xf1\x01\n" +
 	"\x05Stage\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\x04R\aattempt\x12\"\n" +
@@ -1964,7 +1974,8 @@ const file_repair_proto_rawDesc = "" +
 	"\n" +
 	"exceptions\x18\x05 \x01(\v2\x12.ebb.v1.ExceptionsR\n" +
 	"exceptions\x12\"\n" +
-	"\x03fix\x18\x06 \x01(\v2\x10.ebb.v1.FixPieceR\x03fix\"\xbe\x01\n" +
+	"\x03fix\x18\x06 \x01(\v2\x10.ebb.v1.FixPieceR\x03fix\x12&\n" +
+	"\x06pieces\x18\x84  \x03(\v2\r.ebb.v1.StageR\x06pieces\"\xbe\x01\n" +
 	"\bFixPiece\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\x04R\x04plan\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1a\n" +
@@ -2107,19 +2118,20 @@ var file_repair_proto_depIdxs = []int32{
 	23, // 31: ebb.v1.Stage.spans:type_name -> ebb.v1.Span
 	35, // 32: ebb.v1.Stage.exceptions:type_name -> ebb.v1.Exceptions
 	12, // 33: ebb.v1.Stage.fix:type_name -> ebb.v1.FixPiece
-	13, // 34: ebb.v1.FixPiece.bounds:type_name -> ebb.v1.FixBounds
-	23, // 35: ebb.v1.FixBounds.spans:type_name -> ebb.v1.Span
-	23, // 36: ebb.v1.StagedFix.span:type_name -> ebb.v1.Span
-	21, // 37: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
-	23, // 38: ebb.v1.Mend.span:type_name -> ebb.v1.Span
-	15, // 39: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
-	20, // 40: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
-	23, // 41: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	11, // 34: ebb.v1.Stage.pieces:type_name -> ebb.v1.Stage
+	13, // 35: ebb.v1.FixPiece.bounds:type_name -> ebb.v1.FixBounds
+	23, // 36: ebb.v1.FixBounds.spans:type_name -> ebb.v1.Span
+	23, // 37: ebb.v1.StagedFix.span:type_name -> ebb.v1.Span
+	21, // 38: ebb.v1.SpanDelete.parts:type_name -> ebb.v1.SpanDelete.Part
+	23, // 39: ebb.v1.Mend.span:type_name -> ebb.v1.Span
+	15, // 40: ebb.v1.Mend.records:type_name -> ebb.v1.SpanDelete
+	20, // 41: ebb.v1.Drift.first:type_name -> ebb.v1.ChangedSide
+	23, // 42: ebb.v1.SpanDelete.Part.spans:type_name -> ebb.v1.Span
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }

@@ -285,6 +285,8 @@ func (m *Stage) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Exceptions).decode(d.delimited(), borrow))
 		case 6:
 			d.check(orNew(&m.Fix).decode(d.delimited(), borrow))
+		case 4100:
+			d.check(appendNew(&m.Pieces).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -382,6 +382,13 @@ func (m *Stage) CloneVT() *Stage {
 		}
 		r.Spans = tmpContainer
 	}
+	if rhs := m.Pieces; rhs != nil {
+		tmpContainer := make([]*Stage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Pieces = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1602,6 +1609,22 @@ func (m *Stage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Pieces) > 0 {
+		for iNdEx := len(m.Pieces) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Pieces[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x80
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.Fix != nil {
 		size, err := m.Fix.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2709,6 +2732,12 @@ func (m *Stage) SizeVT() (n int) {
 	if m.Fix != nil {
 		l = m.Fix.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Pieces) > 0 {
+		for _, e := range m.Pieces {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -111,9 +111,11 @@ func (p *Plan) PrepareStage(attempt *pb.Stage) (stage func(context.Context) erro
 		if err := p.stageShares(ctx, attempt, unshared); err != nil {
 			return err
 		}
-		return p.divide(ctx, n, func(ctx context.Context, hull *pb.Span, pieces []*pb.Exceptions) error {
-			return p.tell(ctx, attempt, hull, pieces)
-		})
+		courier := newCourier(p, attempt)
+		if err := p.divide(ctx, n, courier.send); err != nil {
+			return err
+		}
+		return courier.finish(ctx)
 	}
 }
 

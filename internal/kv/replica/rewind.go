@@ -29,6 +29,8 @@ const (
 func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 	if s.Fix != nil {
 		return fixing{r}.stagePiece(q, s)
+	} else if s.Exceptions == nil {
+		return q.fail(pb.Errorf(pb.Code_CONFLICT, "the rewind's pieces were divided among other ranges than range %d", r.desc.Id))
 	} else if r.markers.owns(s) { // a late copy
 		return q.reply(&pb.Response{})
 	}

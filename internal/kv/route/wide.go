@@ -99,7 +99,7 @@ func (r *Router) divideAmong(ctx context.Context, spans []*pb.Span, choose func(
 // Question is an operation for every range of a Division.
 type Question struct {
 	// Request returns the request for some of the spans, which hold the whole part of each range that they meet.
-	// It must be idempotent: a Page as of a timestamp, a Probe, a fence's Prepare, a Resolve or a Freeze.
+	// It must be idempotent: a Page as of a timestamp, a Probe, a fence's Prepare, a Stage, a Resolve or a Freeze.
 	Request func(spans []*pb.Span) *pb.Request
 	// Take is given the answers, from many tasks at once. Its error ends the question.
 	Take func(Answer) error
