@@ -41,7 +41,7 @@ func init() {
 		inPlan("a span delete builds where its deletion is off", "TestASpanDeleteHoldsNothingWhereItsDeletionIsOff", "storage/query/span_deletes.go",
 			"return found && (!s.byKey || s.found[i].Role != pass.Role || pass.Role == chain.Leaves)", "return found && !s.byKey && s.found[i].Role == pass.Role"),
 		fault{name: "repair: an undo looks for later rewinds only before its fence", scenario: "TestAnUndoBringsBackNoHalfAtItsCommit", edits: []edit{
-			{"cluster/repair.confirm", "return p.readSwitched(ctx, fenced, commit-1, true)", "return nil"},
+			{"cluster/repair.confirm", "apply(p) {\n\t\treturn p.readSwitched(ctx, fenced, commit-1, true)", "apply(p) {\n\t\treturn nil"},
 		}},
 
 		// History.
