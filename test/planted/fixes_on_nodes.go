@@ -3,7 +3,7 @@ package main
 func init() {
 	faults = append(faults, []fault{
 		{name: "fix: there is no round inside the fence", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
-			{"cluster/fix.Advance", "if len(written) == 0 {", "if len(written) == 0 || fenced {"},
+			{"cluster/fix.Advance", "; len(spans) > 0; spans", "; len(spans) > 0 && !fenced; spans"},
 		}},
 		{name: "fix: a plan follows the keys that it leaves", unit: "TestFixLeavesTheBusyKeysAmongItsOwn", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.named", "if s.Fix.GetDraft() != nil {", "if true {"},
@@ -22,7 +22,7 @@ func init() {
 			{"cluster/fix.standingSpans", "; r.Off {", "; false {"},
 		}},
 		{name: "fix: a plan trusts the fences of an attempt that failed", unit: "TestFixSeesAWriteBehindALapsedFence", unitIn: "harness/sim", edits: []edit{
-			{"cluster/fix.Advance", "if len(s.unread) > 0 {", "if false {"},
+			{"cluster/fix.Advance", "return s.checkWriters()", "s.followed(s.Watched, at); return s.checkWriters()"},
 		}},
 		{name: "fix: a drafted add does not mind a put", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix/draft_plan.go", "!k.guarded && c.Replaced != nil", "false"},
@@ -34,7 +34,7 @@ func init() {
 			{"cluster/fix.replan", "if w.Since == 0 {", "if w.Since >= 0 {"},
 		}},
 		{name: "fix: a balance keeps the number that was first read", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
-			{"cluster/fix/ledger_follow.go", "b.holds, b.known = c, true", "b.known = true"},
+			{"cluster/fix/ledger_follow.go", "b.holds, b.known = c.CloneVT(), true", "b.known = true"},
 		}},
 		{name: "fix: a late piece replaces a newer one", unit: "TestLatePieceOfAFixChangesNothing", unitIn: "harness/sim", edits: []edit{
 			{"kv/replica.applyPiece", " || old.Round > p.Round", ""},

@@ -10,7 +10,9 @@ import (
 func (p *Page) Check() *CheckQuery { return cmp.Or(p.GetVersions().GetCheck(), p.GetRows().GetCheck()) }
 
 // SeesErased reports whether the page is answered from erased keys too. Only a node may send such a one.
-func (p *Page) SeesErased() bool { return p.GetChains() != nil || p.Check().GetOnlyCommits() }
+func (p *Page) SeesErased() bool {
+	return p.GetChains() != nil || p.Check().GetOnlyCommits() || p.GetFix().GetSeesErased()
+}
 
 // AddsUp reports whether q is a query, and lists nothing.
 func (q *CheckQuery) AddsUp() bool {

@@ -922,7 +922,9 @@ type FixQuery struct {
 	// The page is of a time before the fix can commit, so it passes the fix's own fence. Only a node may set it.
 	Fenced bool `protobuf:"varint,12,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// If set, the answer is PageResult.key_changes, for what has happened after to. The fix then needs only its job.
-	Changes       *ChangesQuery `protobuf:"bytes,13,opt,name=changes,proto3" json:"changes,omitempty"`
+	Changes *ChangesQuery `protobuf:"bytes,13,opt,name=changes,proto3" json:"changes,omitempty"`
+	// The answer has the erased keys too, and names them as usual. Only a node may set it. It needs cluster version 7.
+	SeesErased    bool `protobuf:"varint,4300,opt,name=sees_erased,json=seesErased,proto3" json:"sees_erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1048,13 @@ func (x *FixQuery) GetChanges() *ChangesQuery {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *FixQuery) GetSeesErased() bool {
+	if x != nil {
+		return x.SeesErased
+	}
+	return false
 }
 
 type ChangesQuery struct {
@@ -1627,7 +1636,7 @@ const file_fix_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06writes\x18\x03 \x01(\x04R\x06writes\x12\x15\n" +
-	"\x05first\x18\xb8\x17 \x01(\x03R\x05first\"\x8b\x03\n" +
+	"\x05first\x18\xb8\x17 \x01(\x03R\x05first\"\xad\x03\n" +
 	"\bFixQuery\x12\x1d\n" +
 	"\x03fix\x18\x01 \x01(\v2\v.ebb.v1.FixR\x03fix\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +
@@ -1644,7 +1653,9 @@ const file_fix_proto_rawDesc = "" +
 	"exceptions\x18\v \x01(\v2\x17.ebb.v1.TransactionListR\n" +
 	"exceptions\x12\x16\n" +
 	"\x06fenced\x18\f \x01(\bR\x06fenced\x12.\n" +
-	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\"\x86\x01\n" +
+	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\x12 \n" +
+	"\vsees_erased\x18\xcc! \x01(\bR\n" +
+	"seesErased\"\x86\x01\n" +
 	"\fChangesQuery\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\bR\x05units\x12\x16\n" +

@@ -256,6 +256,8 @@ func (m *FixQuery) decode(data []byte, borrow bool) error {
 			m.Fenced = d.varint() != 0
 		case 13:
 			d.check(orNew(&m.Changes).decode(d.delimited(), borrow))
+		case 4300:
+			m.SeesErased = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

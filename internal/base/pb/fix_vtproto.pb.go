@@ -300,6 +300,7 @@ func (m *FixQuery) CloneVT() *FixQuery {
 	r.Exceptions = m.Exceptions.CloneVT()
 	r.Fenced = m.Fenced
 	r.Changes = m.Changes.CloneVT()
+	r.SeesErased = m.SeesErased
 	if rhs := m.Only; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1170,6 +1171,20 @@ func (m *FixQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SeesErased {
+		i--
+		if m.SeesErased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Changes != nil {
 		size, err := m.Changes.MarshalToSizedBufferVT(dAtA[:i])
@@ -2150,6 +2165,9 @@ func (m *FixQuery) SizeVT() (n int) {
 	if m.Changes != nil {
 		l = m.Changes.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SeesErased {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n

@@ -371,7 +371,7 @@ func (x *CheckDraft) GetSpans() []*Span {
 // FixWork has a node plan a part of a fix as of a timestamp, and stage its versions. Repeating it is harmless. The answer is a FixResult.
 type FixWork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only its fix, time, rule, tally and fenced are set.
+	// Only its fix, time, rule, tally, fenced and sees_erased are set.
 	Query *FixQuery `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	At    int64     `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	// What the pieces have in common, and who writes. A preview has neither.
@@ -386,7 +386,11 @@ type FixWork struct {
 	// The components have only some of their puts. Those are staged as they are now, unless the component is no longer as it was planned.
 	Refresh bool `protobuf:"varint,9,opt,name=refresh,proto3" json:"refresh,omitempty"`
 	// For a restore: the files that hold the spans.
-	Backup        *FoundBackup `protobuf:"bytes,10,opt,name=backup,proto3" json:"backup,omitempty"`
+	Backup *FoundBackup `protobuf:"bytes,10,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The spans have been planned as of at, and erased. They are to be taken out of the plan. This and the next need cluster version 7.
+	Withdraw bool `protobuf:"varint,4300,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
+	// The keys of the components that have been erased, in order.
+	Erased        [][]byte `protobuf:"bytes,4301,rep,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +495,20 @@ func (x *FixWork) GetBackup() *FoundBackup {
 	return nil
 }
 
+func (x *FixWork) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
+}
+
+func (x *FixWork) GetErased() [][]byte {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
 // FixComponent is transactions that can only be taken back together. The fix does that by one transaction of its own.
 type FixComponent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -591,8 +609,10 @@ type FixResult struct {
 	// With since, the changed keys that have no chosen write.
 	Unconcerned [][]byte `protobuf:"bytes,8,rep,name=unconcerned,proto3" json:"unconcerned,omitempty"`
 	// Another try of the request may have staged these keys on a guess, though they stay; and the keys of these transactions with other links.
-	Retract       [][]byte `protobuf:"bytes,20,rep,name=retract,proto3" json:"retract,omitempty"`
-	Restage       []uint64 `protobuf:"fixed64,21,rep,packed,name=restage,proto3" json:"restage,omitempty"`
+	Retract [][]byte `protobuf:"bytes,20,rep,name=retract,proto3" json:"retract,omitempty"`
+	Restage []uint64 `protobuf:"fixed64,21,rep,packed,name=restage,proto3" json:"restage,omitempty"`
+	// With FixQuery.sees_erased, the erased keys that it has met. It has counted them, and staged no value for them.
+	Erased        []*Span `protobuf:"bytes,4300,rep,name=erased,proto3" json:"erased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +717,13 @@ func (x *FixResult) GetRestage() []uint64 {
 	return nil
 }
 
+func (x *FixResult) GetErased() []*Span {
+	if x != nil {
+		return x.Erased
+	}
+	return nil
+}
+
 var File_fix_work_proto protoreflect.FileDescriptor
 
 const file_fix_work_proto_rawDesc = "" +
@@ -728,7 +755,7 @@ const file_fix_work_proto_rawDesc = "" +
 	"\n" +
 	"CheckDraft\x12#\n" +
 	"\x05draft\x18\x01 \x01(\v2\r.ebb.v1.DraftR\x05draft\x12\"\n" +
-	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\xcb\x02\n" +
+	"\x05spans\x18\x02 \x03(\v2\f.ebb.v1.SpanR\x05spans\"\x81\x03\n" +
 	"\aFixWork\x12&\n" +
 	"\x05query\x18\x01 \x01(\v2\x10.ebb.v1.FixQueryR\x05query\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12#\n" +
@@ -742,13 +769,15 @@ const file_fix_work_proto_rawDesc = "" +
 	"\achanged\x18\b \x03(\fR\achanged\x12\x18\n" +
 	"\arefresh\x18\t \x01(\bR\arefresh\x12+\n" +
 	"\x06backup\x18\n" +
-	" \x01(\v2\x13.ebb.v1.FoundBackupR\x06backup\"\x93\x01\n" +
+	" \x01(\v2\x13.ebb.v1.FoundBackupR\x06backup\x12\x1b\n" +
+	"\bwithdraw\x18\xcc! \x01(\bR\bwithdraw\x12\x17\n" +
+	"\x06erased\x18\xcd! \x03(\fR\x06erased\"\x93\x01\n" +
 	"\fFixComponent\x12\"\n" +
 	"\ftransactions\x18\x01 \x01(\fR\ftransactions\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x16\n" +
 	"\x06writes\x18\x03 \x01(\fR\x06writes\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x1b\n" +
-	"\breversed\x18\x80\x19 \x01(\fR\breversed\"\xe5\x02\n" +
+	"\breversed\x18\x80\x19 \x01(\fR\breversed\"\x8c\x03\n" +
 	"\tFixResult\x12,\n" +
 	"\aaccount\x18\x01 \x01(\v2\x12.ebb.v1.FixAccountR\aaccount\x12\"\n" +
 	"\x04open\x18\x02 \x03(\v2\x0e.ebb.v1.FixKeyR\x04open\x12\x1e\n" +
@@ -763,7 +792,8 @@ const file_fix_work_proto_rawDesc = "" +
 	"\tconcerned\x18\a \x01(\v2\f.ebb.v1.SpanR\tconcerned\x12 \n" +
 	"\vunconcerned\x18\b \x03(\fR\vunconcerned\x12\x18\n" +
 	"\aretract\x18\x14 \x03(\fR\aretract\x12\x18\n" +
-	"\arestage\x18\x15 \x03(\x06R\arestageB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\arestage\x18\x15 \x03(\x06R\arestage\x12%\n" +
+	"\x06erased\x18\xcc! \x03(\v2\f.ebb.v1.SpanR\x06erasedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_fix_work_proto_rawDescOnce sync.Once
@@ -815,11 +845,12 @@ var file_fix_work_proto_depIdxs = []int32{
 	15, // 15: ebb.v1.FixResult.open:type_name -> ebb.v1.FixKey
 	6,  // 16: ebb.v1.FixResult.components:type_name -> ebb.v1.FixComponent
 	8,  // 17: ebb.v1.FixResult.concerned:type_name -> ebb.v1.Span
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 18: ebb.v1.FixResult.erased:type_name -> ebb.v1.Span
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fix_work_proto_init() }

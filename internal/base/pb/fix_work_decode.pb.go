@@ -132,6 +132,10 @@ func (m *FixWork) decode(data []byte, borrow bool) error {
 			m.Refresh = d.varint() != 0
 		case 10:
 			d.check(orNew(&m.Backup).decode(d.delimited(), borrow))
+		case 4300:
+			m.Withdraw = d.varint() != 0
+		case 4301:
+			m.Erased = append(m.Erased, d.bytes())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -192,6 +196,8 @@ func (m *FixResult) decode(data []byte, borrow bool) error {
 			for end := unpack(&d, wireFixed64, &m.Restage); d.before(end); {
 				m.Restage = append(m.Restage, d.fixed64())
 			}
+		case 4300:
+			d.check(appendNew(&m.Erased).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}

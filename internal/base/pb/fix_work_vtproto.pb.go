@@ -181,6 +181,7 @@ func (m *FixWork) CloneVT() *FixWork {
 	r.Since = m.Since
 	r.Refresh = m.Refresh
 	r.Backup = m.Backup.CloneVT()
+	r.Withdraw = m.Withdraw
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -203,6 +204,15 @@ func (m *FixWork) CloneVT() *FixWork {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Changed = tmpContainer
+	}
+	if rhs := m.Erased; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Erased = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -306,6 +316,13 @@ func (m *FixResult) CloneVT() *FixResult {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Restage = tmpContainer
+	}
+	if rhs := m.Erased; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Erased = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -683,6 +700,33 @@ func (m *FixWork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Erased) > 0 {
+		for iNdEx := len(m.Erased) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Erased[iNdEx])
+			copy(dAtA[i:], m.Erased[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Erased[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x8c
+			i--
+			dAtA[i] = 0xea
+		}
+	}
+	if m.Withdraw {
+		i--
+		if m.Withdraw {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Backup != nil {
 		size, err := m.Backup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -873,6 +917,22 @@ func (m *FixResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Erased) > 0 {
+		for iNdEx := len(m.Erased) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Erased[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x8c
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if len(m.Restage) > 0 {
 		for iNdEx := len(m.Restage) - 1; iNdEx >= 0; iNdEx-- {
@@ -1158,6 +1218,15 @@ func (m *FixWork) SizeVT() (n int) {
 		l = m.Backup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Withdraw {
+		n += 4
+	}
+	if len(m.Erased) > 0 {
+		for _, b := range m.Erased {
+			l = len(b)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1241,6 +1310,12 @@ func (m *FixResult) SizeVT() (n int) {
 	}
 	if len(m.Restage) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Restage)*8)) + len(m.Restage)*8
+	}
+	if len(m.Erased) > 0 {
+		for _, e := range m.Erased {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n

@@ -28,6 +28,31 @@ func (j *Jobs) Read(ctx context.Context, req *pb.ReadBackup) (*pb.BackupRows, er
 	if err != nil {
 		return nil, err
 	}
+	return j.rowsOf(ctx, from, req, p, erased)
+}
+
+// ReadSeeingErased is Read, but it does not leave out the keys that this cluster has erased. It returns those apart. A live restore
+// has to know what it had counted them as. No request is served by it.
+func (j *Jobs) ReadSeeingErased(ctx context.Context, req *pb.ReadBackup) (_ *pb.BackupRows, seen []*pb.Span, _ error) {
+	from, erased, err := j.openForRows(ctx, req)
+	if err != nil {
+		return nil, nil, err
+	}
+	own, err := j.cfg.Meta.Erasures(ctx, 0) // This comes second, since the backups may hear of an erasure meanwhile.
+	if err != nil {
+		return nil, nil, err
+	}
+	seen = keys.Common(keys.OfErasures(own), req.Spans)
+	erased = keys.Subtract(erased, seen)
+	p, err := j.readRows(ctx, from, req, erased)
+	if err != nil {
+		return nil, nil, err
+	}
+	out, err := j.rowsOf(ctx, from, req, p, erased)
+	return out, seen, err
+}
+
+func (j *Jobs) rowsOf(ctx context.Context, from Destination, req *pb.ReadBackup, p *rowPage, erased []*pb.Span) (*pb.BackupRows, error) {
 	out := &pb.BackupRows{Resume: p.end, Erased: keys.Common(erased, req.Spans)}
 	if req.Later != nil {
 		if err := j.readLater(ctx, from, req, out); err != nil {
@@ -59,18 +84,27 @@ func (j *Jobs) DeletedCounters(ctx context.Context, req *pb.ReadBackup) (found [
 
 // readPage reads the first keys of a request that have not been erased.
 func (j *Jobs) readPage(ctx context.Context, req *pb.ReadBackup) (from Destination, p *rowPage, erased []*pb.Span, err error) {
+	if from, erased, err = j.openForRows(ctx, req); err == nil {
+		p, err = j.readRows(ctx, from, req, erased)
+	}
+	return from, p, erased, err
+}
+
+func (j *Jobs) openForRows(ctx context.Context, req *pb.ReadBackup) (from Destination, erased []*pb.Span, err error) {
 	if from, err = j.open(req.Url); err != nil {
-		return from, nil, nil, err
+		return from, nil, err
 	}
 	// A chain that has expired since it was found is read for as long as its files last. They never change, so the rows are right.
 	if _, err = j.holdForRead(ctx, from.url, req.At); err != nil {
-		return from, nil, nil, err
+		return from, nil, err
 	}
-	if erased, err = j.erasedFrom(ctx, from); err != nil {
-		return from, nil, nil, err
-	}
-	p = &rowPage{spans: keys.Subtract(req.Spans, erased), at: req.At, room: j.pageRoom()}
-	return from, p, erased, p.addFiles(ctx, from, req.Files)
+	erased, err = j.erasedFrom(ctx, from)
+	return from, erased, err
+}
+
+func (j *Jobs) readRows(ctx context.Context, from Destination, req *pb.ReadBackup, without []*pb.Span) (*rowPage, error) {
+	p := &rowPage{spans: keys.Subtract(req.Spans, without), at: req.At, room: j.pageRoom()}
+	return p, p.addFiles(ctx, from, req.Files)
 }
 
 func (j *Jobs) pageRoom() int {

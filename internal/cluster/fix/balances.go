@@ -84,9 +84,10 @@ func (bs *balances) read(ctx context.Context, p *pass) error {
 	erased, err := p.readNumbers(ctx, unknown, func(c *pb.KeyChange) { bs.byKey[string(c.Key)].holds = c })
 	if err != nil {
 		return err
-	} else if len(erased) > 0 {
+	} else if len(erased) > 0 && !p.seesErased() {
 		return errErased
 	}
+	p.noteErased(erased)
 	for _, b := range bs.changed {
 		b.known = true
 	}

@@ -3,6 +3,7 @@ package fix
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -13,45 +14,68 @@ import (
 // nodesAtOnce bounds the answers that a listing waits for. Each may be a few MiB.
 const nodesAtOnce = 64
 
+// errEnoughChanges ends a sweep of the ranges.
+var errEnoughChanges = errors.New("a round has as many changes as it can hold")
+
 // listChanges gives take what has happened to some spans from a timestamp up to the pass's, one at a time and in no order.
-// It may give one twice. It returns the erased keys among the spans, of which it knows nothing.
+// It returns the erased keys among the spans.
 func (p *pass) listChanges(ctx context.Context, spans []*pb.Span, since int64, kind *pb.ChangesQuery, take func(*pb.KeyChange)) ([]*pb.Span, error) {
+	erased, _, err := p.listSomeChanges(ctx, spans, since, kind, func(c *pb.KeyChange) int { take(c); return 0 })
+	return erased, err
+}
+
+// listSomeChanges is listChanges, but it stops once take holds as many bytes as a round may. It has given no change of the rest.
+func (p *pass) listSomeChanges(ctx context.Context, spans []*pb.Span, since int64, kind *pb.ChangesQuery, take func(*pb.KeyChange) (held int)) (_, rest []*pb.Span, _ error) {
 	var erased route.Erased
 	ctx = route.WithErased(ctx, &erased)
-	q := &pb.FixQuery{Fix: &pb.Fix{Job: p.Fix.Job}, To: since, Fenced: p.fenced, Changes: kind}
+	q := &pb.FixQuery{Fix: &pb.Fix{Job: p.Fix.Job}, To: since, Fenced: p.fenced, SeesErased: p.seesErased(), Changes: kind}
 	request := func(spans []*pb.Span) *pb.Request {
 		return &pb.Request{Pinned: true, Op: &pb.Request_Page{Page: &pb.Page{Spans: spans, At: p.at, Query: &pb.Page_Fix{Fix: q}}}}
 	}
-	for len(spans) > 0 {
-		asked := spans[:spansAtOnce(spans)]
-		var rest []*pb.Span
+	// A sweep that is cut short wastes the pages that are on their way, so none begins once half the room is taken.
+	room, held := int(min(p.Memory/8, p.Limits.RoundBytes)), 0
+	for len(spans) > 0 && held <= room/2 {
+		n := spansAtOnce(spans)
+		unlisted := spans[:n]
 		err := p.persist(ctx, func(ctx context.Context, _ int) error {
-			division, err := p.Router.Divide(ctx, asked)
+			division, err := p.Router.Divide(ctx, unlisted)
 			if err != nil {
 				return err
 			}
-			return p.Router.Ask(ctx, division, route.Question{Request: request, Width: nodesAtOnce, Take: func(a route.Answer) error {
+			var listed, more []*pb.Span
+			err = p.Router.Ask(ctx, division, route.Question{Request: request, Width: nodesAtOnce, Take: func(a route.Answer) error {
 				p.mu.Lock()
 				defer p.mu.Unlock()
-				page := a.Response.GetPage()
-				if page.GetMore() {
-					if bytes.Compare(page.Resume, a.Spans[0].Start) <= 0 {
-						return pb.Errorf(pb.Code_INTERNAL, "a page of %s made no progress", keys.Format(keys.Hull(a.Spans)))
-					}
-					rest = append(rest, keys.Clip(a.Spans, &pb.Span{Start: page.Resume})...)
+				page, covered := a.Response.GetPage(), a.Spans
+				switch {
+				case a.Err != nil:
+					return a.Err
+				case held > room:
+					return errEnoughChanges
+				case page.GetMore() && bytes.Compare(page.Resume, a.Spans[0].Start) <= 0:
+					return pb.Errorf(pb.Code_INTERNAL, "a page of %s made no progress", keys.Format(keys.Hull(a.Spans)))
+				case page.GetMore():
+					covered, more = keys.Clip(a.Spans, &pb.Span{End: page.Resume}), append(more, keys.Clip(a.Spans, &pb.Span{Start: page.Resume})...)
 				}
 				for _, change := range page.GetKeyChanges() {
-					take(change)
+					held += take(change)
 				}
-				return a.Err
+				listed = append(listed, covered...)
+				return nil
 			}})
+			if err == nil {
+				unlisted = keys.Normalize(more)
+			} else if unlisted = keys.Subtract(unlisted, keys.Normalize(listed)); held > room || len(unlisted) == 0 {
+				return nil
+			}
+			return err
 		})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		spans = append(keys.Normalize(rest), spans[len(asked):]...)
+		spans = slices.Concat(unlisted, spans[n:])
 	}
-	return erased.Spans(), nil
+	return erased.Spans(), spans, nil
 }
 
 // spansAtOnce returns how many of some spans one request can have. It leaves room for those that the ranges' bounds cut in two.

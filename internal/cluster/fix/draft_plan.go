@@ -81,25 +81,35 @@ func (d *draftPlan) judge(ctx context.Context, p *pass) (touched []*pb.Span, err
 	touched = keys.Normalize(touched)
 	p.tally.begin(pb.Progress_FIXING_ACROSS, len(d.txns))
 	defer p.tally.advance(len(d.txns))
-	erased, err := p.listChanges(ctx, touched, p.To, &pb.ChangesQuery{Units: true}, d.note)
+	erased, err := p.listChanges(ctx, touched, p.To, &pb.ChangesQuery{Units: true}, d.takeChange)
 	if err == nil {
 		_, err = p.readNumbers(ctx, added, func(c *pb.KeyChange) { d.numbers[d.written[d.find(c.Key)]] = c })
 	}
-	erased = keys.Union(erased, p.Erased())
-	var dated keys.Erasures
-	if err == nil && len(erased) > 0 && slices.ContainsFunc(d.txns, func(t draftTxn) bool { return t.scanned(erased) }) {
-		dated, err = p.datedErasures(ctx)
-	}
-	for i := range d.txns {
-		if why := d.txns[i].obstacle(p.Leave, erased, dated); why != nil && d.whys[i].GetReason() != pb.FixReason_EARLIER_FIX {
-			d.whys[i] = why
-		}
+	if err == nil {
+		err = d.rejectObstructed(ctx, p, keys.Union(erased, p.Erased()))
 	}
 	for run := range d.runs {
 		d.unsolved.add(run)
 	}
 	d.solve()
 	return touched, err
+}
+
+// rejectObstructed has the transactions stay that write a key that is left, or that depend on some erased keys.
+func (d *draftPlan) rejectObstructed(ctx context.Context, p *pass, erased []*pb.Span) (err error) {
+	var dated keys.Erasures
+	if len(erased) > 0 && slices.ContainsFunc(d.txns, func(t draftTxn) bool { return t.scanned(erased) }) {
+		if dated, err = p.datedErasures(ctx); err != nil {
+			return err
+		}
+	}
+	for i := range d.txns {
+		if why := d.txns[i].obstacle(p.Leave, erased, dated); why != nil && d.whys[i].GetReason() != pb.FixReason_EARLIER_FIX {
+			d.reject(i, why)
+			d.whys[i] = why
+		}
+	}
+	return nil
 }
 
 func (d *draftPlan) reject(txn int, why *pb.FixConflict) {
@@ -109,8 +119,8 @@ func (d *draftPlan) reject(txn int, why *pb.FixConflict) {
 	}
 }
 
-// note takes a change. Any change holds a transaction that read the key, and any but an add holds one that adds to it.
-func (d *draftPlan) note(c *pb.KeyChange) {
+// takeChange applies the rule to one. Any change holds a transaction that read the key, and any but an add holds one that adds to it.
+func (d *draftPlan) takeChange(c *pb.KeyChange) {
 	span := spanOfChange(c)
 	overwritten := func(txn int, key []byte, by *pb.Writing, since int64) {
 		if by.GetAt() <= since {

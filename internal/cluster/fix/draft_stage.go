@@ -36,10 +36,14 @@ func (d *draftPlan) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ e
 	return watched, d.stage(ctx, p)
 }
 
-func (d *draftPlan) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) error {
-	for _, c := range changes {
-		d.note(c)
-	}
+func (d *draftPlan) beginRound() {}
+
+func (d *draftPlan) note(_ *pass, c *pb.KeyChange) (held int) {
+	d.takeChange(c)
+	return 0
+}
+
+func (d *draftPlan) follow(ctx context.Context, p *pass) error {
 	d.solve()
 	return d.stage(ctx, p)
 }

@@ -10,8 +10,8 @@
 //	deal their components --------> read and stage each component's puts
 //	stage the adds
 //
-// A preview does the same, and stages nothing. A fix then follows the traffic, in rounds (staging.go). Each lists the keys that have
-// changed, and stages again what they concern. The last is inside the fence, so what commits is the plan as of just before.
+// A preview does the same, and stages nothing. A fix then follows the traffic, in rounds (staging.go). Each lists as many of the
+// keys that have changed as it can hold, and stages again what they concern. The last are inside the fence, so what commits is the plan as of just before.
 //
 // A draft is transactions that somebody else has planned: see draft.go. A restore takes its values from a backup: see restore.go.
 //
@@ -62,12 +62,14 @@ type Limits struct {
 	Pages int
 	// ComponentWrites is the most that one component may have.
 	ComponentWrites int
+	// RoundBytes is the most that a coordinator holds of the keys that have changed, if it has eight times that memory.
+	RoundBytes int64
 }
 
 // NodeLimits are a real node's. With SmallLimits, little data takes every path.
 var (
-	NodeLimits  = Limits{BatchWrites: 256, BatchBytes: 128 << 10, CarriedKeys: 4096, DealtKeys: 1024, Pages: 8, ComponentWrites: keys.MaxTxnOps}
-	SmallLimits = Limits{BatchWrites: 3, BatchBytes: 1 << 10, CarriedKeys: 4, DealtKeys: 6, Pages: 2, ComponentWrites: keys.MaxTxnOps}
+	NodeLimits  = Limits{BatchWrites: 256, BatchBytes: 128 << 10, CarriedKeys: 4096, DealtKeys: 1024, Pages: 8, ComponentWrites: keys.MaxTxnOps, RoundBytes: 256 << 20}
+	SmallLimits = Limits{BatchWrites: 3, BatchBytes: 1 << 10, CarriedKeys: 4, DealtKeys: 6, Pages: 2, ComponentWrites: keys.MaxTxnOps, RoundBytes: 4 << 10}
 )
 
 // Spec is a fix to plan.

@@ -32,7 +32,11 @@ type ledger struct {
 	isBroken  map[txnRef]bool
 	retracted [][]byte
 	// ignored has some busy keys that the fix does not concern.
-	ignored map[string]bool
+	ignored      map[string]bool
+	ignoredBytes int
+	// changed and deleted are the keys and the spans that the present round has to plan again.
+	changed [][]byte
+	deleted []*pb.Span
 }
 
 func (l *ledger) account() *pb.FixAccount { return l.counts.CloneVT() }
@@ -86,7 +90,7 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 		l.apart += across.contendedBytes
 		return l.take(work, result)
 	}
-	tasks, err := p.divide(ctx, p.Spans, p.query())
+	tasks, err := p.divide(ctx, p.withoutErased(p.Spans), p.query())
 	if err == nil {
 		err = p.deal(ctx, pb.Progress_FIXING, tasks, take)
 	}
@@ -97,7 +101,7 @@ func (l *ledger) begin(ctx context.Context, p *pass) (watched []*pb.Span, _ erro
 	}
 	if err == nil && p.needsWhole() && l.table.recordBytes() > 0 {
 		tally := p.query()
-		tally.Tally = true
+		tally.Tally, tally.SeesErased = true, false
 		if tasks, err = p.divide(ctx, p.Leave, tally); err == nil {
 			err = p.deal(ctx, pb.Progress_COUNTING, tasks, take)
 		}

@@ -2,6 +2,7 @@ package fix
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -22,8 +23,10 @@ import (
 
 const (
 	// givenBytes is what a ledger holds for a worker's component, beside its encoding and its members' rows.
-	givenBytes  = 160
-	mostIgnored = 50_000
+	givenBytes = 160
+	// keyBytes is what a key takes in a list or a map, beside its own. openBytes is what it takes if it comes back as open.
+	keyBytes, openBytes = 40, 500
+	mostIgnoredBytes    = 4 << 20
 )
 
 // add enters a component that a worker has solved, and whose puts are staged.
@@ -100,34 +103,64 @@ func (l *ledger) ignore(key []byte) {
 	if l.ignored == nil {
 		l.ignored = map[string]bool{}
 	}
-	if len(l.ignored) < mostIgnored {
-		l.ignored[string(key)] = true
+	if l.ignoredBytes < mostIgnoredBytes && !l.ignored[string(key)] {
+		l.ignored[string(key)], l.ignoredBytes = true, l.ignoredBytes+keyBytes+len(key)
 	}
 }
 
-func (l *ledger) follow(ctx context.Context, p *pass, changes []*pb.KeyChange) error {
-	var spans []*pb.Span
-	var changed [][]byte
-	for _, c := range changes {
-		b := l.balances.byKey[string(c.Key)]
-		if b != nil && !c.Span {
-			b.holds, b.known = c, true
-			l.balances.change(b, false)
-		}
-		if c.Span {
-			spans = append(spans, spanOfChange(c))
-		} else if (b == nil || c.Replaced != nil || len(b.components) == 0) && !l.ignored[string(c.Key)] {
-			spans, changed = append(spans, spanOfChange(c)), append(changed, c.Key)
-		}
+func (l *ledger) beginRound() { l.changed, l.deleted = nil, nil }
+
+func (l *ledger) note(p *pass, c *pb.KeyChange) (held int) {
+	b := l.balances.byKey[string(c.Key)]
+	if b != nil && !c.Span {
+		b.holds, b.known = c.CloneVT(), true
+		l.balances.change(b, false)
 	}
-	tasks, err := p.divide(ctx, keys.Subtract(keys.Normalize(spans), p.staging.erased), p.query())
-	if err != nil {
-		return err
+	if c.Span {
+		l.deleted = append(l.deleted, spanOfChange(c).CloneVT())
+		return openBytes + len(c.Key) + len(c.End)
+	} else if b != nil && c.Replaced == nil && len(b.components) > 0 || l.ignored[string(c.Key)] {
+		return 0
+	}
+	if l.changed = append(l.changed, bytes.Clone(c.Key)); p.Fix.GetRevert() != nil && !p.ByKey() {
+		return openBytes + 2*len(c.Key)
+	}
+	return keyBytes + len(c.Key)
+}
+
+// tasksOfChanges has each of some keys and spans planned again once.
+func (p *pass) tasksOfChanges(ctx context.Context, changed [][]byte, deleted []*pb.Span) ([]*task, error) {
+	slices.SortFunc(changed, bytes.Compare)
+	q := p.query()
+	tasks, err := p.divide(ctx, deleted, q)
+	var within, apart [][]byte
+	for _, key := range slices.CompactFunc(changed, bytes.Equal) {
+		if keys.Has(deleted, key) {
+			within = append(within, key)
+		} else {
+			apart = append(apart, key)
+		}
 	}
 	for _, t := range tasks {
-		hull := keys.Hull(t.work.Spans)
-		own := changed[sort.Search(len(changed), func(i int) bool { return bytes.Compare(changed[i], hull.Start) >= 0 }):]
-		t.work.Changed = own[:sort.Search(len(own), func(i int) bool { return !keys.Below(own[i], hull.End) })]
+		t.work.Changed = keysIn(within, keys.Hull(t.work.Spans))
+	}
+	for len(apart) > 0 {
+		some := keysIn(apart[:min(len(apart), p.Limits.DealtKeys)], cmp.Or(p.Router.Directory().Bounds(apart[0]), keys.All()))
+		tasks, apart = append(tasks, &task{key: some[0], work: &pb.FixWork{Query: q, Changed: some}}), apart[len(some):]
+	}
+	return tasks, err
+}
+
+// keysIn returns those of some keys, which are in order, that a span has.
+func keysIn(all [][]byte, span *pb.Span) [][]byte {
+	all = all[sort.Search(len(all), func(i int) bool { return bytes.Compare(all[i], span.Start) >= 0 }):]
+	return all[:sort.Search(len(all), func(i int) bool { return !keys.Below(all[i], span.End) })]
+}
+
+func (l *ledger) follow(ctx context.Context, p *pass) error {
+	tasks, err := p.tasksOfChanges(ctx, l.changed, keys.Normalize(l.deleted))
+	if l.beginRound(); err != nil {
+		return err
 	}
 	// The difference counts only if the whole round does, since the next would begin where this one has.
 	difference, open := new(pb.FixAccount), []*pb.FixKey(nil)

@@ -46,7 +46,7 @@ type pass struct {
 type task struct {
 	key  []byte
 	work *pb.FixWork
-	// components, if set, makes those of work once its turn has come.
+	// components, if set, makes those of work once its turn has come. So are its spans made, if it has only changed keys.
 	components func() []*pb.FixComponent
 	// concerned encloses those of its results so far.
 	concerned *pb.Span
@@ -54,11 +54,15 @@ type task struct {
 
 func (p *pass) query() *pb.FixQuery {
 	q := p.Spec.query()
-	q.Fenced = p.fenced
+	q.Fenced, q.SeesErased = p.fenced, p.seesErased()
 	return q
 }
 
-func (p *pass) newStager() *stager { return p.Env.newStager(p.stageWithin(p.Spans), p.staging.user) }
+func (p *pass) newStager() *stager {
+	s := p.Env.newStager(p.stageWithin(p.Spans), p.staging.user)
+	s.erased = p.staging.erasures.met
+	return s
+}
 
 // eachRange calls f with each range's part of some spans, one at a time.
 func (p *pass) eachRange(ctx context.Context, spans []*pb.Span, f func(part []*pb.Span)) error {
@@ -202,11 +206,18 @@ func (p *pass) finish(ctx context.Context, t *task, take func(*pb.FixWork, *pb.F
 		t.work.Components = t.components()
 		defer func() { t.work.Components = nil }()
 	}
-	for spans := t.work.Spans; ; t.key = spans[0].Start {
+	spans, erased := t.work.Spans, p.erasedIn(t.work.Components)
+	if len(spans) == 0 && len(t.work.Changed) > 0 {
+		spans = keys.Points(t.work.Changed)
+	}
+	for ; ; t.key = spans[0].Start {
 		var result *pb.FixResult
 		err := p.persist(ctx, func(ctx context.Context, failures int) error {
 			return p.source.read(ctx, spans, func(files *pb.FoundBackup) (err error) {
-				work := &pb.FixWork{Query: t.work.Query, Spans: spans, Components: t.work.Components, Changed: t.work.Changed, Refresh: t.work.Refresh, At: p.at, Since: p.since, Backup: files}
+				work := &pb.FixWork{
+					Query: t.work.Query, Spans: spans, Components: t.work.Components, Erased: erased, Changed: t.work.Changed,
+					Refresh: t.work.Refresh, Withdraw: t.work.Withdraw, At: p.at, Since: p.since, Backup: files,
+				}
 				if p.staging != nil && !work.Query.Tally {
 					work.Stage, work.User = p.stageWithin(p.boundsOf(work)), p.staging.user
 				}
@@ -216,6 +227,7 @@ func (p *pass) finish(ctx context.Context, t *task, take func(*pb.FixWork, *pb.F
 		})
 		if err == nil {
 			p.mu.Lock()
+			p.noteErased(result.Erased)
 			t.concerned, err = hullOf(t.concerned, result.Concerned), take(t.work, result)
 			p.mu.Unlock()
 		}

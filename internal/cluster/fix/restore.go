@@ -19,6 +19,7 @@ import (
 type Backups interface {
 	Find(context.Context, *pb.FindBackup) (*pb.FoundBackup, error)
 	Read(context.Context, *pb.ReadBackup) (*pb.BackupRows, error)
+	ReadSeeingErased(context.Context, *pb.ReadBackup) (_ *pb.BackupRows, seen []*pb.Span, _ error)
 	DeletedCounters(context.Context, *pb.ReadBackup) (found []*pb.KeyVersion, resume []byte, _ error)
 	NumbersSince(ctx context.Context, url string, spans []*pb.Span, after int64, limit uint64, saw func(*pb.KeyVersion)) (upTo int64, _ error)
 }
@@ -138,7 +139,7 @@ func (e *Env) compare(ctx context.Context, q *pb.FixQuery, files *pb.FoundBackup
 		end = unread[0].Start
 	}
 	until := q.Fix.GetRestore().Until
-	asked := &pb.FixQuery{Fix: &pb.Fix{Job: q.Fix.Job}, To: q.To, Fenced: q.Fenced, Changes: &pb.ChangesQuery{All: until == 0, Values: true, Switches: true}}
+	asked := &pb.FixQuery{Fix: &pb.Fix{Job: q.Fix.Job}, To: q.To, Fenced: q.Fenced, SeesErased: q.SeesErased, Changes: &pb.ChangesQuery{All: until == 0, Values: true, Switches: true}}
 	page, err := e.page(ctx, &pb.Page{Spans: keys.Clip(spans, &pb.Span{End: end}), At: at, Query: &pb.Page_Fix{Fix: asked}})
 	if err != nil {
 		return nil, err
@@ -146,7 +147,12 @@ func (e *Env) compare(ctx context.Context, q *pb.FixQuery, files *pb.FoundBackup
 		end = page.Resume
 	}
 	result := &pb.PageResult{More: end != nil, Resume: end, Erased: page.Erased}
-	spans = keys.Subtract(keys.Clip(spans, &pb.Span{End: end}), keys.Union(backup.Erased, page.Erased))
+	spans = keys.Subtract(keys.Clip(spans, &pb.Span{End: end}), backup.Erased)
+	if erased := keys.Union(page.Erased, keys.Common(backup.seen, spans)); q.SeesErased {
+		result.Erased = erased
+	} else {
+		spans = keys.Subtract(spans, erased)
+	}
 	live, deleted := page.KeyChanges, slices.Clone(backup.LaterSpans)
 	if i := slices.IndexFunc(live, (*pb.KeyChange).GetSpan); i >= 0 { // they come last
 		live, deleted = live[:i], append(deleted, live[i:]...)

@@ -39,8 +39,10 @@ type backupPage struct {
 	of      restoreName
 	covered []*pb.Span
 	rows    []rows.Row
-	bytes   int64
-	used    time.Duration
+	// seen has the erased keys whose rows are not left out.
+	seen  []*pb.Span
+	bytes int64
+	used  time.Duration
 }
 
 // readBackup returns a page that covers the start of some spans.
@@ -51,11 +53,18 @@ func (e *Env) readBackup(ctx context.Context, q *pb.FixQuery, files *pb.FoundBac
 		return page, nil
 	}
 	files = filesOf(files, spans)
-	read, err := e.Backups().Read(ctx, &pb.ReadBackup{Url: r.Url, At: r.At, Spans: spans, Files: files.Files, Later: files.Later})
+	page, req := &backupPage{of: name}, &pb.ReadBackup{Url: r.Url, At: r.At, Spans: spans, Files: files.Files, Later: files.Later}
+	var read *pb.BackupRows
+	var err error
+	if q.SeesErased {
+		read, page.seen, err = e.Backups().ReadSeeingErased(ctx, req)
+	} else {
+		read, err = e.Backups().Read(ctx, req)
+	}
 	if err != nil {
 		return nil, asFinal(err)
 	}
-	page := &backupPage{BackupRows: read, of: name, covered: keys.Clip(spans, &pb.Span{End: read.Resume})}
+	page.BackupRows, page.covered = read, keys.Clip(spans, &pb.Span{End: read.Resume})
 	for row, err := range rows.All(read.Rows) {
 		if err != nil {
 			return nil, err

@@ -22,6 +22,8 @@ type stager struct {
 	// stage has what the pieces have in common.
 	stage *pb.Stage
 	by    mvcc.Stored
+	// erased has keys that get a retraction in place of any version.
+	erased []*pb.Span
 
 	packed   []byte
 	versions []stagedVersion
@@ -44,6 +46,9 @@ func (e *Env) newStager(stage *pb.Stage, user string) *stager {
 // add keeps the key until the next flush.
 func (s *stager) add(key []byte, v *mvcc.Stored) {
 	from := len(s.packed)
+	if keys.Has(s.erased, key) {
+		v = nil
+	}
 	s.packed = mvcc.AppendStaged(s.packed, key, v)
 	s.versions = append(s.versions, stagedVersion{key, from, len(s.packed)})
 }

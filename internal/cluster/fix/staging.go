@@ -1,7 +1,7 @@
 package fix
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -13,13 +13,13 @@ import (
 // Staging is a fix's plan, whose versions the ranges have. It is for one task at a time.
 //
 // After Begin, and after each Advance that succeeds, they have just what the fix would write as of that call's timestamp.
-// One that fails may leave some keys as of then, and the next puts that right. It lists at least the same changes, and
-// its pieces have a later round, so the ranges ignore any late ones.
+// One that fails keeps the rounds that it has finished. The round that failed may leave some keys as of then, and the next call
+// puts that right. It lists at least the same changes, and its pieces have a later round, so the ranges ignore any late ones.
 type Staging struct {
 	// Plan names it to the ranges, which keep it until Expires.
 	Plan    uint64
 	Expires int64
-	// At is the timestamp that it is of. Watched has every key that it writes or depends on.
+	// At is a timestamp up to which it has followed all its keys. Watched has every key that it writes or depends on.
 	At      int64
 	Watched []*pb.Span
 	// Saved, if the caller sets it, says that the fix carries out a saved preview.
@@ -31,34 +31,43 @@ type Staging struct {
 	tally *Tally
 	// countRound returns a number above any that the job has had.
 	countRound func(context.Context) (uint64, error)
-	// erased has the keys that it has planned without.
-	erased   []*pb.Span
-	source   *source
-	follower follower
-	// unread has the watched keys that the last round took on trust, and readAt is when they were last read.
-	unread []*pb.Span
-	readAt int64
+	erasures   erasures
+	source     *source
+	follower   follower
+	// parts divide the watched keys by how far they have been followed, the oldest first.
+	parts []part
+}
+
+// part is some keys that have been followed up to a timestamp.
+type part struct {
+	at    int64
+	spans []*pb.Span
 }
 
 // follower is what a coordinator must remember of a plan in order to keep it up to date.
 type follower interface {
 	// begin plans and stages everything, and returns the keys to watch.
 	begin(context.Context, *pass) ([]*pb.Span, error)
-	// follow takes the changes since the last call that succeeded, in the order of keys.
-	follow(context.Context, *pass, []*pb.KeyChange) error
+	// A round calls beginRound, then note with each change of some keys since their last round that succeeded, and then follow.
+	// note returns the bytes that it holds until then.
+	beginRound()
+	note(*pass, *pb.KeyChange) (held int)
+	follow(context.Context, *pass) error
+	// withdraw takes some erased keys out of the plan. They have been followed up to the pass's timestamp.
+	withdraw(ctx context.Context, p *pass, erased []*pb.Span) error
 	account() *pb.FixAccount
 	close()
 }
 
 // IsVoid reports whether an error means that a plan must be dropped, and another begun.
-// That is so once it has lost a key to an erasure, or it or one of its pieces has been refused.
+// That is so once it or one of its pieces has been refused, or, before pb.GateFixErasures, once it has lost a key to an erasure.
 func IsVoid(err error) bool {
 	return pb.Is(err, pb.Code_ERASED) || pb.Is(err, pb.Code_INVALID) || pb.Is(err, pb.Code_REFUSED)
 }
 
 // NewStaging returns one that has yet to begin. It must be closed.
 func (e *Env) NewStaging(s Spec, user string, expires int64, t *Tally, countRound func(context.Context) (uint64, error)) *Staging {
-	staging := &Staging{Expires: expires, env: e, spec: s, user: user, tally: t, countRound: countRound, erased: e.Erased(), source: e.newSource(s), follower: &ledger{Env: e}}
+	staging := &Staging{Expires: expires, env: e, spec: s, user: user, tally: t, countRound: countRound, erasures: e.newErasures(s), source: e.newSource(s), follower: &ledger{Env: e}}
 	if s.Fix.GetDraft() != nil {
 		staging.follower = new(draftPlan)
 	}
@@ -111,13 +120,13 @@ func (p *pass) nextRound(ctx context.Context) error {
 
 // Begin plans and stages the whole fix as of a timestamp. After an error the plan is void.
 func (s *Staging) Begin(ctx context.Context, at int64) error {
-	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, source: s.source, staging: s}
+	p := s.newPass(0, at, false)
 	if err := p.nextRound(ctx); err != nil {
 		return err
 	}
 	watched, err := s.follower.begin(ctx, p)
 	s.At, s.Watched = at, keys.Common(keys.Normalize(watched), s.spec.named())
-	if err != nil {
+	if s.parts = []part{{at, s.Watched}}; err != nil {
 		return err
 	}
 	return s.checkWriters()
@@ -125,44 +134,59 @@ func (s *Staging) Begin(ctx context.Context, at int64) error {
 
 // Advance brings the plan up to a timestamp, by which only some of the watched keys may have changed.
 // If they are fenced, the timestamp must be before the commit. Only the commit proves that the others' fences stood until then.
-// So a further call, which means that there was none, first reads those.
+// So the others do not count as followed, and a further call, which means that there was none, reads them from where they were.
 func (s *Staging) Advance(ctx context.Context, at int64, written []*pb.Span, fenced bool) error {
-	if len(written) == 0 {
-		return nil
+	if !fenced || at-s.At > unheededErasure.Microseconds() {
+		s.erasures.meet(keys.Common(s.env.Erased(), s.Watched))
 	}
-	if len(s.unread) > 0 {
-		if err := s.follow(ctx, s.readAt, s.At, s.unread, false); err != nil {
+	for spans := keys.Union(written, s.erasures.pending(s.Watched)); len(spans) > 0; spans = s.erasures.pending(s.Watched) {
+		for {
+			i := slices.IndexFunc(s.parts, func(p part) bool { return p.at < at && keys.Meet(p.spans, spans) })
+			if i < 0 {
+				break
+			} else if err := s.follow(ctx, s.newPass(s.parts[i].at, at, fenced), keys.Common(s.parts[i].spans, spans)); err != nil {
+				return err
+			}
+		}
+		if err := s.withdraw(ctx, s.newPass(at, at, fenced), s.erasures.pending(spans)); err != nil {
 			return err
 		}
-		s.unread = nil
 	}
-	err := s.follow(ctx, s.At, at, written, fenced)
-	if err == nil {
-		s.unread, s.readAt, s.At = keys.Subtract(s.Watched, written), s.At, at
-	}
-	return err
+	return s.checkWriters()
 }
 
-// follow is one round, which takes what has happened to some spans between two timestamps.
-func (s *Staging) follow(ctx context.Context, since, at int64, spans []*pb.Span, fenced bool) error {
-	p := &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, source: s.source, staging: s, since: since, fenced: fenced}
-	var changes []*pb.KeyChange
+func (s *Staging) newPass(since, at int64, fenced bool) *pass {
+	return &pass{Env: s.env, Spec: s.spec, at: at, tally: s.tally, source: s.source, staging: s, since: since, fenced: fenced}
+}
+
+// follow is one round. It takes what has happened to some of some spans between the pass's two timestamps.
+func (s *Staging) follow(ctx context.Context, p *pass, spans []*pb.Span) error {
 	var uncounted error
 	counting := sched.NewGroup(p.Runtime) // beside the listing, so that it adds no round trip
 	counting.Go(func() { uncounted = p.nextRound(ctx) })
-	erased, err := p.listChanges(ctx, spans, since, &pb.ChangesQuery{Units: s.spec.Fix.GetDraft() != nil}, func(c *pb.KeyChange) { changes = append(changes, c) })
+	s.follower.beginRound()
+	kind := &pb.ChangesQuery{Units: s.spec.Fix.GetDraft() != nil}
+	erased, rest, err := p.listSomeChanges(ctx, p.withoutErased(spans), p.since, kind, func(c *pb.KeyChange) int { return s.follower.note(p, c) })
 	counting.Wait()
-	switch {
-	case uncounted != nil:
-		return uncounted
-	case err != nil:
-		return err
-	case len(keys.Subtract(erased, s.erased)) > 0: // it may have missed their last writes
-		return errErased
-	}
-	slices.SortStableFunc(changes, func(a, b *pb.KeyChange) int { return bytes.Compare(a.Key, b.Key) })
-	if err := s.follower.follow(ctx, p, changes); err != nil {
+	if err = cmp.Or(uncounted, err); err != nil {
 		return err
 	}
-	return s.checkWriters()
+	p.noteErased(erased)
+	if err := s.follower.follow(ctx, p); err != nil {
+		return err
+	}
+	s.followed(keys.Subtract(spans, rest), p.at)
+	return nil
+}
+
+// followed notes that some keys have been followed up to a timestamp, which is the latest.
+func (s *Staging) followed(spans []*pb.Span, at int64) {
+	if last := s.parts[len(s.parts)-1]; last.at == at {
+		spans = keys.Union(spans, last.spans)
+	}
+	for i := range s.parts {
+		s.parts[i].spans = keys.Subtract(s.parts[i].spans, spans)
+	}
+	s.parts = append(slices.DeleteFunc(s.parts, func(p part) bool { return len(p.spans) == 0 }), part{at, spans})
+	s.At = s.parts[0].at
 }

@@ -2,6 +2,7 @@ package fix
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,9 +19,6 @@ const (
 	// workTime is how long a request goes on to further pages.
 	workTime = 500 * time.Millisecond
 )
-
-// errErased ends a plan that has lost a key since it read it.
-var errErased = pb.Errorf(pb.Code_ERASED, "some of the fix's keys were erased while it was planned")
 
 // worker serves one FixWork.
 type worker struct {
@@ -42,6 +40,8 @@ func (e *Env) Work(ctx context.Context, req *pb.FixWork) (*pb.FixResult, error) 
 	w := &worker{Env: e, FixWork: req, stager: e.newStager(req.Stage, req.User), result: &pb.FixResult{Account: new(pb.FixAccount)}}
 	var err error
 	switch {
+	case req.Withdraw:
+		err = w.withdraw(ctx)
 	case req.Refresh:
 		err = w.refresh(ctx)
 	case len(req.Components) > 0:
@@ -58,7 +58,7 @@ func (e *Env) Work(ctx context.Context, req *pb.FixWork) (*pb.FixResult, error) 
 }
 
 func (w *worker) newQuery() *pb.FixQuery {
-	return &pb.FixQuery{Fix: w.Query.Fix, To: w.Query.To, Rule: w.Query.Rule, Tally: w.Query.Tally, Fenced: w.Query.Fenced, Values: w.stager != nil}
+	return &pb.FixQuery{Fix: w.Query.Fix, To: w.Query.To, Rule: w.Query.Rule, Tally: w.Query.Tally, Fenced: w.Query.Fenced, SeesErased: w.Query.SeesErased, Values: w.stager != nil}
 }
 
 // readPage reads the first page of some spans. It returns the part that the page covers, and the rest.
@@ -67,6 +67,9 @@ func (w *worker) readPage(ctx context.Context, spans []*pb.Span, at int64, q *pb
 		page, err = w.restoredPage(ctx, spans, at, q)
 	} else {
 		page, err = w.page(ctx, &pb.Page{Spans: spans, At: at, Query: &pb.Page_Fix{Fix: q}})
+	}
+	if err == nil {
+		err = w.noteErased(page.Erased)
 	}
 	if err != nil || !page.More {
 		return page, spans, nil, err
@@ -175,10 +178,11 @@ func (w *worker) readComponents(ctx context.Context, components []*pb.FixCompone
 	}
 	q.Only = sorted(q.Only)
 	for page, err := range w.Router.Pages(ctx, &pb.Page{Spans: keys.Points(all), At: w.At, Query: &pb.Page_Fix{Fix: q}}, route.ReadOptions{Pinned: true}) {
-		if err != nil {
+		if err == nil && len(page.Erased) > 0 && !q.SeesErased {
+			err = errErased
+		}
+		if err = cmp.Or(err, w.noteErased(page.GetErased())); err != nil {
 			return nil, err
-		} else if len(page.Erased) > 0 {
-			return nil, errErased
 		}
 		read = append(read, page.FixKeys...)
 	}
@@ -192,7 +196,7 @@ func (w *worker) replan(ctx context.Context, components []*pb.FixComponent) erro
 		if err != nil {
 			return err
 		}
-		stale = w.solve(read, true)
+		stale = w.solve(w.withoutErased(read), true)
 	}
 	if w.Since == 0 {
 		return nil
@@ -258,8 +262,6 @@ func (w *worker) follow(ctx context.Context) error {
 	page, covered, rest, err := w.readPage(ctx, w.Spans, w.At, q)
 	if err != nil {
 		return err
-	} else if len(page.Erased) > 0 {
-		return errErased
 	}
 	w.endAt(rest)
 	var own []*pb.FixKey
@@ -294,18 +296,26 @@ func (w *worker) follow(ctx context.Context) error {
 
 // uncount takes out of the account what the keys of some spans were counted as, but for those that are shared.
 func (w *worker) uncount(ctx context.Context, spans []*pb.Span, again bool) (err error) {
-	before := &worker{Env: w.Env, FixWork: w.FixWork, result: &pb.FixResult{Account: new(pb.FixAccount)}}
+	before := w.counter()
 	q := before.newQuery()
 	for q.Again = again; len(spans) > 0; {
 		var page *pb.PageResult
 		if page, _, spans, err = w.readPage(ctx, spans, w.Since, q); err != nil {
 			return err
-		} else if len(page.Erased) > 0 {
-			return errErased
 		}
-		before.result.Account.Unchanged += page.FixUnchanged
-		before.solve(slices.DeleteFunc(page.FixKeys, shared), false)
+		before.countOwn(page)
 	}
 	addAccount(w.result.Account, negated(before.result.Account))
 	return nil
+}
+
+// counter returns a worker that has an account of its own, and stages nothing.
+func (w *worker) counter() *worker {
+	return &worker{Env: w.Env, FixWork: w.FixWork, result: &pb.FixResult{Account: new(pb.FixAccount)}}
+}
+
+// countOwn counts a page's keys, but for those that are shared. It uses the page up.
+func (w *worker) countOwn(page *pb.PageResult) {
+	w.result.Account.Unchanged += page.FixUnchanged
+	w.solve(slices.DeleteFunc(page.FixKeys, shared), false)
 }

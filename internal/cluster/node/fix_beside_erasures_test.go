@@ -1,18 +1,16 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // Staging takes a second, and two of the fix's rows are erased in each.
-func TestSteadyErasuresKeepAFixFromCommitting(t *testing.T) {
+func TestFixCommitsBesideSteadyErasures(t *testing.T) {
 	inLab(t, func(l *lab) {
 		const rows = 60
 		c := l.besideOneRange()
@@ -37,13 +35,9 @@ func TestSteadyErasuresKeepAFixFromCommitting(t *testing.T) {
 		}
 		job, err = c.GetRewind(ctx, job.ID)
 		l.must(err)
-		var verdict error
 		if job.At == 0 {
-			verdict = errors.New("it has not committed: " + fmt.Sprint(job.Setbacks))
+			t.Fatalf("it has not committed: %v", job.Setbacks)
 		}
-		knownbug.Shows(t, "erased while it was planned", verdict)
-
-		l.driver.Sleep(20 * time.Second) // it does once they pause
 		l.expect(c, string(row(0)), `{"tax":1}`)
 	})
 }

@@ -95,7 +95,9 @@ func (er *Eraser) refuseErasedTxn(t *pb.Txn) (err error) {
 
 // hideErased takes the erased keys out of a page, which may leave it no spans. It returns those that its answer must name.
 func (er *Eraser) hideErased(p *pb.Page) (erased []*pb.Span) {
-	if !er.hides() || p.SeesErased() {
+	if p.GetFix().GetSeesErased() {
+		return er.erasedAmong(p.Spans)
+	} else if !er.hides() || p.SeesErased() {
 		return nil
 	}
 	if plan := p.GetPlan(); len(plan.GetPremises().GetAbout()) > 0 { // a version keeps the conditions that its transaction had on other keys
