@@ -40,6 +40,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/blocking"
 	"github.com/ebbkv/ebb/internal/storage/cache"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
+	"github.com/ebbkv/ebb/internal/storage/query"
 	"github.com/ebbkv/ebb/internal/storage/runrecord"
 )
 
@@ -159,6 +160,7 @@ func Open(cfg Config) (*Store, error) {
 	s.leases = s.newLeases()
 	s.SavedEpoch(cfg.Epoch) // only now that the last incarnation's run record is void
 	s.loop.leases, s.absences.leases, s.sender.backlog = s.leases, s.leases, s.absences.backlog
+	s.sizes.page.Digests = query.NewDigests(cfg.Memory)
 	s.shared = replica.Shared{
 		Limits:   replica.Limits{PageLimits: s.sizes.page, ChunkBytes: s.sizes.indexChunk, ListedBytes: s.sizes.listed, DeletionBytes: s.sizes.deletion, FoundBytes: s.sizes.found},
 		Registry: registry{s}, Rounds: order.Node{Oracle: cfg.Oracle}, Answers: cfg.Answers, Coordinator: cfg.Coordinator, Clock: cfg.Clock, Log: s.log,

@@ -74,6 +74,12 @@ func (h *History) init(it iterator, r *Reader) {
 // Key returns the present key. It is valid until the history moves to another.
 func (h *History) Key() []byte { return nameOf(h.prefix) }
 
+// Steps counts the work so far, as Walk.Budget does.
+func (h *History) Steps() int { return h.work }
+
+// Err returns the failure after which the history finds no versions, if it has had one.
+func (h *History) Err() error { return h.err }
+
 // threshold returns the present key's.
 func (h *History) threshold() int64 { return h.view.thresholds().OfKey(h.Key()) }
 

@@ -26,7 +26,8 @@ type reverter struct {
 	passes []mvcc.SpanDelete
 
 	// The rest is of the present key, and keeps its memory for the next.
-	key revert.Key
+	key   revert.Key
+	sieve revert.Sieve
 	// past has the writes since after, and values has their values.
 	past   []pastWrite
 	values []byte
@@ -43,6 +44,8 @@ type pastWrite struct {
 	// Its value is values[from:to], unless it was too far down to be held.
 	from, to     int
 	held, chosen bool
+	// stands is as in neededWrite.
+	stands uint32
 	// reversedBy is another fix's add that is on, and that reverses this one or may.
 	reversedBy *chain.Write
 	// claim is its index among the key's claims.
@@ -152,7 +155,7 @@ func (r *reverter) read(c *mvcc.Cursor) (base pastWrite, _ error) {
 		case s.RewoundTo != 0 || len(r.past) > r.LongChain:
 			return r.readChain(c)
 		default:
-			w := r.copyValue(pastWrite{}, s)
+			w := r.copyValue(pastWrite{stands: 1}, s)
 			r.links = c.AppendWrites(r.links[:0], v)
 			for _, w.Write = range slices.Backward(r.links) {
 				w.chosen = r.chooses(&w.Write)
@@ -162,42 +165,30 @@ func (r *reverter) read(c *mvcc.Cursor) (base pastWrite, _ error) {
 	}
 }
 
-// readChain is read for a key that has been rewound, or is busy. A run of adds that are not chosen may be one write.
+// readChain is read for a key that has been rewound, or is busy. It has only the writes of the key's digest.
 func (r *reverter) readChain(c *mvcc.Cursor) (base pastWrite, _ error) {
-	const versionsPerYield = 256
-	fix, upTo := r.query.Fix, r.request.At
-	if beneathOwn(fix, c) != c.Newest() {
+	upTo := r.request.At
+	if beneathOwn(r.query.Fix, c) != c.Newest() {
 		upTo = c.Newest().At - 1
 	}
-	needs := []mvcc.Need{{After: r.after, UpTo: fix.At, Filter: r.query.Rule.Filter, Puts: !r.query.Tally}, everyFix}
-	all := c.Abridged(r.after, upTo, needs...)
-	first, value := all.After(r.after), all.Base
-	for _, w := range all.Writes[:first] {
-		if w.On {
-			value.Apply(w.Kind, w.At, w.Number, false)
-		}
+	d, err := r.digestOf(c, upTo)
+	if err != nil {
+		return base, err
 	}
-	if len(all.Writes)-first > max(r.Work*historyPages, 2*chain.Short) {
-		return base, pb.Errorf(pb.Code_LIMIT, "%.200q has had over %d puts and chosen adds since that time, which is more than a fix can read: go back less far",
-			c.Key(), r.Work*historyPages)
-	}
-	r.past, r.values = r.past[:0], r.values[:0]
-	for i, w := range all.Writes[first:] {
-		w.Txn &^= chain.Returning // as the replay of a rewind may have left it
+	r.past, r.values = slices.Grow(r.past[:0], len(d.writes)), r.values[:0]
+	for i, w := range d.writes {
 		if w.On = w.On || r.query.Tally; !w.On && w.Kind != chain.Add {
 			r.lastOff = i
 		}
-		r.past = append(r.past, pastWrite{Write: w, chosen: r.chooses(&w)})
+		r.past = append(r.past, pastWrite{Write: w.Write, chosen: w.chosen && w.At > r.after, stands: w.stands})
 	}
-	for i := len(r.past) - 1; i >= 0 && !r.query.Tally; i-- { // only now, since reading a version may replay the key again
+	for i := len(r.past) - 1; i >= 0 && !r.query.Tally; i-- {
 		if w := &r.past[i]; w.Kind != chain.Add {
 			*w = r.copyValue(*w, c.Load(c.AsOf(w.At)))
 		}
-		if i%versionsPerYield == versionsPerYield-1 {
-			r.reader.Yield()
-		}
+		r.pause(i)
 	}
-	return r.copyValue(pastWrite{}, c.Load(c.Holding(value))), nil
+	return r.copyValue(pastWrite{}, c.Load(c.Holding(d.base))), nil
 }
 
 // copyValue copies a write's value, if there is room.
@@ -264,8 +255,8 @@ func (r *reverter) decide(key []byte, k *pb.FixKey, base pastWrite) (changes boo
 	result, err := r.key.Revert(func(i int) bool { return r.staysItself(key, i) != pb.FixReason_NO_REASON })
 	for i := range r.writes {
 		w, past := &r.writes[i], &r.past[r.origins[i]]
-		if w.Assumed {
-			k.LaterWriters = pb.AddLaterWriter(k.LaterWriters, &pb.LaterWriter{Tag: past.By.Tag, User: past.By.User, Writes: 1, First: past.At})
+		if w.Assumed && past.stands > 0 {
+			k.LaterWriters = pb.AddLaterWriter(k.LaterWriters, &pb.LaterWriter{Tag: past.By.Tag, User: past.By.User, Writes: uint64(past.stands), First: past.At})
 		}
 		if past.claim < 0 || w.Verdict == revert.Unconcerned {
 			continue

@@ -75,14 +75,15 @@ func (s *setter) exhausted() bool { return s.row.Spent()/exprStepsPerWork > s.Wo
 
 func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
 	f, present := s.query.Fix, beneathOwn(s.query.Fix, c)
-	var repaired, snapshot mvcc.Version
-	for snapshot = present; snapshot.At > f.At; snapshot = c.Before(snapshot) {
-		if stored := c.Load(snapshot); pb.FixOfTag(stored.Tag) != 0 || stored.RewoundTo != 0 { // which may have corrected the row already
-			repaired = snapshot
-		}
+	d := s.digestOf(c, present)
+	snapshot, repaired := present, mvcc.Version{}
+	if present.At > f.At {
+		snapshot = c.AsOf(f.At)
 	}
-	if !c.Load(snapshot).Exists || s.query.Rule.Selective() && !s.isChosen(c) {
+	if !d.chosen || !c.Load(snapshot).Exists {
 		return fixed{}, nil
+	} else if d.repairedAt != 0 && d.repairedAt <= present.At {
+		repaired = c.AsOf(d.repairedAt)
 	}
 	hadOld := false
 	if at := f.GetSet().Old; at != 0 {
@@ -124,6 +125,30 @@ func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
 		k.Exists, k.Value = true, s.output
 	}
 	return fixed{FixKey: k, changes: why == nil}, nil
+}
+
+// digestOf returns the present key's, up to a version at least.
+func (s *setter) digestOf(c *mvcc.Cursor, present mvcc.Version) digest {
+	q, began := s.query, c.Steps()
+	d := digest{upTo: q.Fix.At, chosen: !q.Rule.Selective()}
+	if d.chosen && present.At <= q.Fix.At {
+		return d
+	} else if known := s.Digests.find(q, c.Key()); known != nil {
+		d = *known
+	} else if !d.chosen {
+		d.chosen = s.isChosen(c)
+	}
+	if d.chosen && d.repairedAt == 0 {
+		for v := range c.Sparse(d.upTo, present.At, everyFix) {
+			if stored := c.Load(v); pb.FixOfTag(stored.Tag) != 0 || stored.RewoundTo != 0 { // which may have corrected the row already
+				d.repairedAt = v.At
+			}
+		}
+	}
+	if d.upTo, d.spares = max(d.upTo, present.At), d.spares+c.Steps()-began; d.spares > s.LongChain && c.Err() == nil {
+		s.keepDigest(q, c.Key(), new(d))
+	}
+	return d
 }
 
 // isChosen reports whether the present key had a chosen write in force at the snapshot.

@@ -26,6 +26,8 @@ type Limits struct {
 	Erased []*pb.Span
 	// BesideOlderNodes says that other ranges may be read by a node from before pb.GateExpressions.
 	BesideOlderNodes bool
+	// Digests, if set, spares a fix's later pages the histories that its earlier ones have read.
+	Digests *Digests
 }
 
 // NodeLimits are a real node's. The simulator has lower ones, so that little data still makes many pages.

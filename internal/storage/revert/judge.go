@@ -65,7 +65,7 @@ type link struct {
 // Judge gives each write its Verdict. The writes are those that are on, oldest first, and base is the value beneath them.
 // They may begin at the first that is chosen. The Key uses them until the next call.
 func (k *Key) Judge(rule *Rule, base []byte, exists bool, writes []Write) {
-	k.rule, k.writes, k.present = rule, writes, valueOf(base, exists)
+	k.rule, k.writes, k.present = rule, writes, ValueOf(base, exists)
 	k.whole, k.fields, k.links, k.beneath, k.sums = k.whole[:0], k.fields[:0], k.links[:0], k.beneath[:0], k.sums[:0]
 	k.parsed[1].text = nil
 	last := landmarks{whole: -1, unsummable: -1}
@@ -76,7 +76,7 @@ func (k *Key) Judge(rule *Rule, base []byte, exists bool, writes []Write) {
 		if w.Kind == chain.Add {
 			k.judgeAdd(i, before, &last)
 		} else {
-			k.present = valueOf(w.Value, w.Kind != chain.Absent)
+			k.present = ValueOf(w.Value, w.Kind != chain.Absent)
 			k.judgePut(i, before, &last)
 		}
 	}
@@ -89,7 +89,8 @@ func (k *Key) Judge(rule *Rule, base []byte, exists bool, writes []Write) {
 	}
 }
 
-func valueOf(value []byte, exists bool) []byte {
+// ValueOf returns a value as the rule has it, which is nil only if there is none.
+func ValueOf(value []byte, exists bool) []byte {
 	if !exists {
 		return nil
 	} else if value == nil {
@@ -138,11 +139,8 @@ func (k *Key) judgePut(i int, before []byte, last *landmarks) {
 	}
 	replaces, opaque := false, isOpaque(below.err) || isOpaque(above.err)
 	if !byField {
-		c := change{document.Difference{Before: before, After: after}, i, relative}
-		if replaces = !has(k.rule.Additive, []byte(WholeValue)) || !areAmounts(before, after); replaces {
-			c.kind = outright
-		}
-		k.whole = append(k.whole, c)
+		kind := k.rule.kindOfWhole(before, after)
+		k.whole, replaces = append(k.whole, change{document.Difference{Before: before, After: after}, i, kind}), kind == outright
 		k.limitToFields(w, below, above)
 	}
 	k.link(i, last.whole, pick(last.opaque, NotJSON, BuiltOn), nil)
@@ -174,12 +172,17 @@ func (k *Key) parse(before, after []byte) (below, above *parsed) {
 	k.parsed[0], k.parsed[1] = k.parsed[1], k.parsed[0]
 	below, above = &k.parsed[0], &k.parsed[1]
 	below.load(before)
-	if above.text = nil; after != nil && below.err == nil {
-		above.text, above.err = after, above.ParseLike(after, &below.Object)
-	} else {
-		above.load(after)
-	}
+	above.loadLike(after, below)
 	return below, above
+}
+
+// loadLike is quick for a value that has the same fields as its neighbour.
+func (p *parsed) loadLike(text []byte, neighbour *parsed) {
+	if p.text = nil; text != nil && neighbour.err == nil {
+		p.text, p.err = text, p.ParseLike(text, &neighbour.Object)
+	} else {
+		p.load(text)
+	}
 }
 
 // load does nothing if the same bytes are there already. No value counts as one that is not an object.
@@ -196,19 +199,32 @@ func (p *parsed) load(text []byte) {
 func (k *Key) compareFields(i int, below, above *parsed) bool {
 	known := len(k.fields)
 	for d := range document.Differences(&below.Object, &above.Object) {
-		switch {
-		case !k.rule.covers(d.Name):
-		case document.Equal(d.Before, d.After):
-			if k.writes[i].Chosen && document.IsNumber(d.Before) {
-				k.fields = append(k.fields, change{d, i, respelled})
-			}
-		case has(k.rule.Additive, d.Name) && areAmounts(d.Before, d.After):
-			k.fields = append(k.fields, change{d, i, relative})
-		default:
-			k.fields = append(k.fields, change{d, i, outright})
+		if !k.rule.covers(d.Name) {
+			continue
+		}
+		if kind := k.rule.kindOfField(d); kind != respelled || k.writes[i].Chosen && document.IsNumber(d.Before) {
+			k.fields = append(k.fields, change{d, i, kind})
 		}
 	}
 	return len(k.fields) > known
+}
+
+func (r *Rule) kindOfField(d document.Difference) changeKind {
+	switch {
+	case document.Equal(d.Before, d.After):
+		return respelled
+	case has(r.Additive, d.Name) && areAmounts(d.Before, d.After):
+		return relative
+	}
+	return outright
+}
+
+// kindOfWhole is for a write that is not from one object to another.
+func (r *Rule) kindOfWhole(before, after []byte) changeKind {
+	if has(r.Additive, []byte(WholeValue)) && areAmounts(before, after) {
+		return relative
+	}
+	return outright
 }
 
 // areAmounts reports whether a change can be relative. As for an add, no value beneath counts as zero.
