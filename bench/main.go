@@ -219,7 +219,7 @@ func (o *options) choose(names []string) ([]scenario, error) {
 	}
 	return slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool {
 		if len(names) == 0 {
-			return slices.Contains([]string{"elections", "slow-disk", "deep", "retained", "steady-writes", "hour", "crowd"}, s.name) || strings.HasPrefix(s.name, "deep-")
+			return slices.Contains([]string{"elections", "slow-disk", "deep", "retained", "steady-writes", "hour", "crowd"}, s.name) || strings.HasPrefix(s.name, "deep-") || strings.HasPrefix(s.name, "fix-")
 		}
 		return !slices.Contains(names, s.name)
 	}), nil
