@@ -52,6 +52,7 @@ var allFixRows = []client.Span{client.Prefix([]byte("row/"))}
 // withFixRig runs f on a new cluster, whose rows have been loaded.
 func (t *trial) withFixRig(ctx context.Context, rows, ranges int, memory string, f func(*fixRig) error) (err error) {
 	options, r := t.ebbOptions(t.dataDir()), &fixRig{rows: rows}
+	options.Undeclared = false
 	options.NodeArgs = func(int) []string { return []string{"--memory", cmp.Or(t.nodeMemory, memory)} }
 	for i := range ranges {
 		options.SplitKeys = append(options.SplitKeys, rowKey(i*rows/ranges))

@@ -82,11 +82,11 @@ func (r *rig) rewindTag(ctx context.Context, tag string) (client.Rewind, error) 
 	return r.Rewind(ctx, client.RewindPlan{Spans: allRows, Filter: client.Filter{Tags: []string{tag}}})
 }
 
-func TestFixBesideAWriterPassesTheMemory(t *testing.T) {
+func TestFixBesideAWriterKeepsToTheMemory(t *testing.T) {
 	const rows = 2_000_000
 	r := loneNode(t, rows, 12)
 	r.writeBatches(t.Context(), "", rows, 1000, taxedRow(1))
-	knownbug.Shows(t, "is over its", r.passesMemoryIn(func(ctx context.Context) error {
+	r.must(r.passesMemoryIn(func(ctx context.Context) error {
 		var writer sync.WaitGroup
 		defer writer.Wait()
 		writer.Go(func() { r.writeBatches(ctx, "", rows, 1000, taxedRow(2)) })

@@ -30,7 +30,7 @@ func (r *rig) commitsWithin(limit time.Duration, id uint64) error {
 	return err
 }
 
-func TestFixOfBusyKeysWithLongHistoriesCommitsOnlyOnceTheyRest(t *testing.T) {
+func TestFixOfBusyKeysWithLongHistoriesCommits(t *testing.T) {
 	const rows, saves = 16, 300_000
 	r := newRig(t, devcluster.Options{Nodes: 1, Settings: &pb.Settings{SingleNode: true}})
 	r.writeBatches(t.Context(), "", rows, rows, taxedRow(1))
@@ -58,9 +58,8 @@ func TestFixOfBusyKeysWithLongHistoriesCommitsOnlyOnceTheyRest(t *testing.T) {
 	stop := r.repeat(1, func(_, n int) error { time.Sleep(100 * time.Millisecond); return save(n) })
 	job, err := r.Fixes().Start(t.Context(), client.FixPlan{Spans: allRows, Filter: client.Filter{Tags: []string{"bad"}}, Revert: &client.Revert{Fields: []string{"tax"}}})
 	r.must(err)
-	knownbug.Shows(t, "has not committed", r.commitsWithin(90*time.Second, job.ID))
+	r.must(r.commitsWithin(90*time.Second, job.ID))
 	stop()
-	r.must(r.commitsWithin(5*time.Minute, job.ID))
 }
 
 func TestLargeUndoDoesNotCommitUnderHeavyWrites(t *testing.T) {

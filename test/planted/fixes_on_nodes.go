@@ -24,6 +24,12 @@ func init() {
 		{name: "fix: a plan trusts the fences of an attempt that failed", unit: "TestFixSeesAWriteBehindALapsedFence", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.Advance", "return s.checkWriters()", "s.followed(s.Watched, at); return s.checkWriters()"},
 		}},
+		{name: "fix: an erased key stays in the plan", unit: "TestErasureTakesOnlyItsOwnPartOfAFix", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix/withdraw.go", "err = s.follower.withdraw(ctx, p, erased)", "_ = p"},
+		}},
+		{name: "fix: a round takes every change", unit: "TestFixTakesChangesInRoundsAndKeepsThoseThatEnded", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.listSomeChanges", "held += take(change)", "take(change)"},
+		}},
 		{name: "fix: a drafted add does not mind a put", unit: "TestFixSeesWhatHappensAsItCommits", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix/draft_plan.go", "!k.guarded && c.Replaced != nil", "false"},
 		}},
