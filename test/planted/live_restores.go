@@ -25,7 +25,7 @@ func init() {
 			{"cluster/backup.merge", "cmp.Compare(b.at, a.at)", "cmp.Compare(a.at, b.at)"},
 		}},
 		{name: "live restore: a page does not say where it ended", scenario: storm, edits: []edit{
-			{"cluster/backup.Read", "Resume: p.end, ", ""},
+			{"cluster/backup.rowsOf", "Resume: p.end, ", ""},
 		}},
 	}...)
 }
