@@ -1,5 +1,7 @@
 # Confirming reads by the timekeepers' round
 
+**Superseded.** The rule was deleted after release 0.6.0, since it [missed brief reverts](bugs/briefly-reverted-leader-read-by-round.md).
+
 ## The problem
 
 A leader [confirms each read by echo](confirming-reads.md), and among more than three nodes it waits for every voter. On 300 simulated nodes that is 1.5 of the 2.5 messages between nodes for a call.

@@ -1,7 +1,7 @@
 package main
 
 // withoutEcho lets answers go on the lease alone. It is part of the faults that an echo would otherwise make harmless.
-var withoutEcho = edit{"kv/order/confirm.go", "case r.confirmed().admits(w):", "case true:"}
+var withoutEcho = edit{"kv/order/confirm.go", "case r.confirmed() >= c.turn:", "case true:"}
 
 // blindToLostTime is likewise part of those that a long pause would give away first.
 var blindToLostTime = edit{"replication/lease/revert.go", "lost > leap {", "lost > leap && false {"}

@@ -29,8 +29,6 @@ const (
 	// GateReceiptKeys: it would refuse a transaction that is anchored at a receipt key, or that has an idempotency key and no writes.
 	// It would also remember a failure that is to be forgotten, and miss the receipt of a try that is not among the decisions.
 	GateReceiptKeys Gate = Version6
-	// GateReadsByRound: as a new leader, it would write before the timekeepers had its clock, and the old one would miss that.
-	GateReadsByRound Gate = Version6
 	// GateFormTickets is for Request.ticket. An older node would refuse it, and its listings would void none.
 	GateFormTickets Gate = Version6
 	// GateBackupHistory is for ListBackupFiles and SearchBackup. It would refuse them.

@@ -98,7 +98,7 @@ func (s Service) Hide(ctx context.Context) error {
 		err = s.TellBackups(ctx)
 	}
 	if err == nil && slices.ContainsFunc(records.Nodes, (*pb.Node).Gone) {
-		// That node was not asked. If it was only paused, its next round must show it that its leases have ended.
+		// That node was not asked. If it runs release 0.6.0 and was only paused, its next round must show it that its leases have ended.
 		_, _, err = s.Order.Round(ctx)
 	}
 	if err != nil {

@@ -38,9 +38,8 @@ type asker struct {
 	wantedAck   int64
 	last        result
 	waiters     []waiter
-	// lastOffer is that of the round heard. gaps counts those that have ended after a gap, or in a small epoch.
+	// lastOffer is that of the round heard.
 	lastOffer int64
-	gaps      uint64
 
 	// flights are the rounds after heard, oldest first.
 	flights []flight
@@ -232,9 +231,6 @@ func (a *asker) takeResult(now time.Duration, from uint32, m *pb.RoundMessage) {
 	// Only the loop knows of the writes that wait to be stamped.
 	a.wake = a.wake || a.heard < a.wanted
 	a.heard, a.last, a.stalled = f.number, result{m.Highest, cmp.Or(m.Epoch, f.epoch)}, false
-	if a.afterGap() || a.last.epoch.GetSmall() {
-		a.gaps++
-	}
 	a.lastOffer = f.offer
 	if f.widened && place >= 0 && m.Version == version(f.epoch) {
 		a.current = place

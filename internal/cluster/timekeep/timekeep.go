@@ -237,14 +237,13 @@ func (r *Rounds) Heard() (round uint64, err error) {
 	return r.asker.heard, err
 }
 
-// Gaps counts the rounds that have ended long after the last one left, or in a small epoch, whose keepers miss some writes.
-// steady says that no round is late, and that the next is unlikely to be counted.
-func (r *Rounds) Gaps() (count uint64, steady bool) {
+// Steady reports whether the next round is likely to end soon: the last was recent, and none is late.
+func (r *Rounds) Steady() bool {
 	now := r.Runtime.Mono()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := &r.asker
-	return a.gaps, !a.stalled && !a.afterGap() && (a.since == 0 || now-a.since < a.patience())
+	return !a.stalled && !a.afterGap() && (a.since == 0 || now-a.since < a.patience())
 }
 
 // Unavailable returns the error for a write that can wait no longer for its round.

@@ -270,23 +270,16 @@ func TestKeepersGetFewerOffersWhileRoundsAreSlow(t *testing.T) {
 	}
 }
 
-func TestGapsAreCounted(t *testing.T) {
+func TestRoundsAreSteadyOnlySoonAfterOne(t *testing.T) {
 	n := newNetwork(t, 8, sixKeepers())
-	gapsAfter := func(pause time.Duration) uint64 {
-		before, _ := n.nodes[8].Gaps()
-		n.sleep(pause)
+	steadyAfter := func(pause time.Duration) bool {
 		n.round(8)
-		after, _ := n.nodes[8].Gaps()
-		return after - before
+		n.sleep(pause)
+		n.nodes[8].asker.Clock.Tick()
+		return n.nodes[8].Steady()
 	}
-	if first, soon, late := gapsAfter(0), gapsAfter(10*time.Millisecond), gapsAfter(30*time.Millisecond); first != 1 || soon != 0 || late != 1 {
-		t.Fatalf("the first round made %d gaps, one soon after %d, and a late one %d", first, soon, late)
-	}
-	small := epochOf(2, 1, 2, 3)
-	small.Small = true
-	n.nodes[1].Learn(small)
-	if gapsAfter(0)+gapsAfter(0) != 2 {
-		t.Fatal("a round of a small epoch counts, though its keepers miss some writes")
+	if first, soon, late := n.nodes[8].Steady(), steadyAfter(10*time.Millisecond), steadyAfter(30*time.Millisecond); first || !soon || late {
+		t.Fatalf("steady before any round: %v, soon after one: %v, and long after: %v", first, soon, late)
 	}
 }
 

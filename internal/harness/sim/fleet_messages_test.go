@@ -161,17 +161,3 @@ func BenchmarkMessages(b *testing.B) {
 		})
 	}
 }
-
-func TestBusyNodesConfirmReadsByTheirRounds(t *testing.T) {
-	t.Parallel()
-	inFleet(t, 7, 6, 0, func(f *fleet) {
-		f.network.Weather.Latency = 100 * time.Microsecond
-		m := f.offerBilling()
-		f.driver.Sleep(250 * time.Millisecond)      // the rounds take up to 150 ms to fall in with the beat
-		perBeat := 4167 * sched.BeatEvery.Seconds() // calls, which should share one offer to each keeper, and its answer
-		if counts := f.countMessages(m, 50*time.Millisecond); counts["echoes"] > 0.2 || counts["rounds"] > 1.1*2*6/perBeat {
-			f.fail("scenario", "messages for a call: %v", counts)
-		}
-		m.stop()
-	})
-}

@@ -53,8 +53,8 @@ func (c *cluster) freezeAndAsk(m *machine) (undo func()) {
 	}
 }
 
-// freezeWithKeepers reads from a machine so often that its rounds confirm the reads, and then pauses it with some of those that have
-// answered them. They wake cut off from the rest, so that no clock in reach shows the pause.
+// freezeWithKeepers reads from a machine at every beat, and then pauses it with some of the timekeepers.
+// They wake cut off from the rest, so that no clock in reach shows the pause.
 func (c *cluster) freezeWithKeepers(m *machine) (undo func()) {
 	if m.incarnation == nil || len(c.machines) <= 3 {
 		return nil

@@ -10,7 +10,7 @@ import (
 
 // A leader whose machine was paused, clocks and all, wakes up believing in a lease that ended long ago.
 // So whatever a leader answers from its own state is kept back until a quorum has confirmed, by echo,
-// that it still led after the request arrived (see package lease), or a round of the oracle has (see rounds.go).
+// that it still led after the request arrived (see package lease). rounds.go adds a condition for larger clusters.
 //
 // A replica marks every request that it lets past the lease, and Reply keeps back every answer to a marked
 // request, so a new kind of answer is covered unless it is excused. The answer to a logged command
@@ -24,7 +24,7 @@ const maxUnconfirmed = 8192
 func (r *Range) UnderLease(w *Wait) { w.confirmation.by, w.confirmation.term = r, r.term }
 
 // Unmark takes the mark off a request that is tried anew, or whose answer says nothing.
-func (w *Wait) Unmark() { w.confirmation.by, w.confirmation.byRound = nil, false }
+func (w *Wait) Unmark() { w.confirmation.by = nil }
 
 // isVerdict reports whether a response says anything but that the request should be tried again.
 func isVerdict(response *pb.Response) bool {
@@ -64,7 +64,7 @@ func (w *Wait) BeforeReply() {
 	case r.term != c.term:
 		c.awaited = true
 		w.end(r.replica.NotLeader())
-	case r.confirmed().admits(w):
+	case r.confirmed() >= c.turn:
 	case len(r.unconfirmed) >= maxUnconfirmed:
 		c.awaited = true
 		w.end(r.stripe.overloaded("too many answers in range %d wait for a majority of its replicas", r.replica.Range().Id))
@@ -74,11 +74,7 @@ func (w *Wait) BeforeReply() {
 		}
 		c.awaited, c.turn = true, r.stripe.needs.Leases.Turn() // which keeps the queue in order
 		c.safe, _ = r.replica.SafeTime()
-		if r.unconfirmed = append(r.unconfirmed, w); c.byRound {
-			r.stripe.lastRead = c.turn
-		} else {
-			r.lastByEcho = c.turn
-		}
+		r.unconfirmed = append(r.unconfirmed, w)
 	}
 }
 
@@ -86,7 +82,7 @@ func (w *Wait) BeforeReply() {
 func (r *Range) deferUntilEcho(w *Wait) bool {
 	c := &w.confirmation
 	w.Timeline.Enter(timeline.Confirmation, r.stripe.now())
-	c.by, c.term, c.unserved, c.byRound = r, r.term, true, false
+	c.by, c.term, c.unserved = r, r.term, true
 	if w.BeforeReply(); !c.awaited {
 		c.unserved = false
 	}
@@ -122,23 +118,17 @@ func (s *Stripe) SendConfirmed() (earliest uint64) {
 		if r.replica.NoticeTerm(); r.term == 0 {
 			return true
 		}
-		waiting, confirmed, n, kept := r.unconfirmed, r.confirmed(), 0, 0
-		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed.byRound; n++ {
+		waiting, confirmed, n := r.unconfirmed, r.confirmed(), 0
+		for ; n < len(waiting) && waiting[n].confirmation.turn <= confirmed; n++ {
 			w := waiting[n]
-			if w.confirmation.turn <= confirmed.byEcho { // closed timestamps rest on echoes alone
-				r.replica.Close(w.confirmation.safe)
-			}
-			switch {
-			case !confirmed.admits(w):
-				waiting[kept], kept = w, kept+1
-			case w.confirmation.unserved:
+			if r.replica.Close(w.confirmation.safe); w.confirmation.unserved {
 				w.Turn, w.confirmation = w.confirmation.turn, confirmation{}
 				writes = append(writes, w)
-			default:
+			} else {
 				w.end(nil)
 			}
 		}
-		if r.unconfirmed = slices.Delete(waiting, kept, n); len(r.unconfirmed) == 0 {
+		if r.unconfirmed = slices.Delete(waiting, 0, n); len(r.unconfirmed) == 0 {
 			return true
 		}
 		if turn := r.unconfirmed[0].confirmation.turn; earliest == 0 || turn < earliest {

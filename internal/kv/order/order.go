@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/hlc"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/timeline"
 	"github.com/ebbkv/ebb/internal/replication/consensus"
@@ -25,7 +24,7 @@ type Oracle interface {
 	EchoSuffices() bool
 	Want() (round uint64, err error)
 	Heard() (round uint64, err error)
-	Gaps() (count uint64, steady bool)
+	Steady() bool
 	Unavailable() error
 	QuorumAcked(at int64) bool
 	WantQuorumAck(at int64)
@@ -41,16 +40,13 @@ type Node struct {
 	// RoundPutOff says that the last FlushRounds has left its round for a later batch of proposals.
 	RoundPutOff bool
 
-	rounds rounds
-	// unacked is a stamp that the next round is to take along, or 0.
-	unacked int64
+	rounds  rounds
 	stripes []*Stripe
 }
 
 // Needs is what a Stripe needs of its store.
 type Needs struct {
 	*consensus.Env
-	Clock *hlc.Clock
 	// Staleness returns a number that changes whenever the node may have missed an erasure.
 	Staleness func() uint64
 	// Refused counts the requests that were refused for overload, or for want of the oracle.
@@ -64,10 +60,8 @@ type Stripe struct {
 
 	// confirming are the leaders that have answers waiting for a confirmation.
 	confirming []*Range
-	// lastRead is the latest turn in which an answer that allows a round has begun to wait.
-	lastRead  uint64
-	past      []pastAnswer
-	unordered unordered
+	past       []pastAnswer
+	unordered  unordered
 }
 
 // NewStripe adds one to the node.
@@ -105,8 +99,6 @@ type Range struct {
 	term, terms uint64
 	// unconfirmed are this term's requests that wait for a confirmation, in the order of their turns.
 	unconfirmed []*Wait
-	// lastByEcho is the turn of the last of them that needs an echo.
-	lastByEcho uint64
 	// unacked is the term's first stamp until the oracle is known to have it, and then 0.
 	unacked int64
 }
@@ -128,7 +120,7 @@ func (r *Range) BeginTerm(began int64) {
 // EndTerm sends the requests of a leadership that has ended elsewhere.
 func (r *Range) EndTerm() {
 	waiting := r.unconfirmed
-	r.term, r.unconfirmed, r.lastByEcho = 0, nil, 0
+	r.term, r.unconfirmed = 0, nil
 	for _, w := range waiting {
 		w.end(r.replica.NotLeader())
 	}
@@ -157,8 +149,8 @@ type confirmation struct {
 	// safe is the range's safe time as the wait began. The confirmation shows that too to be closed.
 	safe int64
 
-	// unserved says that the request itself waits, and not its answer. byRound is set by AllowRound.
-	unserved, byRound bool
+	// unserved says that the request itself waits, and not its answer.
+	unserved bool
 
 	awaited           bool
 	parts             atomic.Int32

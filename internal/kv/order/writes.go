@@ -83,11 +83,9 @@ func (r *Range) BeforeStamp(w *Wait, write Write, deadline time.Duration) (waits
 // Whoever stamps the write must first hear EarlyRound, in an epoch that is not small.
 func (r *Range) AskEarly(w *Wait) bool {
 	o, oracle := &w.ordering, r.stripe.node.Oracle
-	if o.early == 0 && o.write == nil && r.term != 0 && r.usesOracle() {
-		if _, steady := oracle.Gaps(); steady {
-			o.early, _ = oracle.Want() // BeforeStamp deals with a failure
-			r.stripe.Hurry()
-		}
+	if o.early == 0 && o.write == nil && r.term != 0 && r.usesOracle() && oracle.Steady() {
+		o.early, _ = oracle.Want() // BeforeStamp deals with a failure
+		r.stripe.Hurry()
 	}
 	return o.early != 0
 }
@@ -96,7 +94,8 @@ func (r *Range) AskEarly(w *Wait) bool {
 func (w *Wait) EarlyRound() uint64 { return w.ordering.early }
 
 // BeforeWrite reports whether a request that would change some key must wait for a round, as BeforeStamp does. Every range of a
-// transaction asks, since a read can show its part before any of it is acknowledged. See rounds.go for who relies on this.
+// transaction asks, since a read can show its part before any of it is acknowledged. An earlier leader of release 0.6.0 relies
+// on this, since it confirms reads by a round alone.
 func (r *Range) BeforeWrite(w *Wait, write Write, deadline time.Duration) (waits bool) {
 	if oracle := r.stripe.node.Oracle; r.unacked == 0 || oracle == nil || oracle.QuorumAcked(r.unacked) || oracle.EchoSuffices() {
 		r.unacked = 0
@@ -181,24 +180,20 @@ func (s *Stripe) AwaitsRounds() bool { return len(s.unordered.writes) > 0 }
 // FlushRounds ends a turn of all the stripes. It returns how long the next may wait, as far as the rounds are concerned.
 //
 // Writes that are gathered for a batch gain nothing from a round of their own. So the round is left to the next beat
-// if it would still end in time. left is how long it could then take. Cover, too, is left to the next beat if reads are likely to need a round then.
-func (n *Node) FlushRounds(beat, left time.Duration) time.Duration {
+// if it would still end in time. left is how long it could then take.
+func (n *Node) FlushRounds(left time.Duration) time.Duration {
 	if n.Oracle == nil {
 		return sched.Forever
 	}
-	wait, hurried := sched.Forever, false
+	wait, hurried, unacked := sched.Forever, false, int64(0)
 	for _, s := range n.stripes {
-		if n.unacked, s.unordered.unacked = max(n.unacked, s.unordered.unacked), 0; s.AwaitsRounds() {
+		if unacked, s.unordered.unacked = max(unacked, s.unordered.unacked), 0; s.AwaitsRounds() {
 			wait = expireEvery
 		}
 		hurried, s.unordered.hurried = hurried || s.unordered.hurried, false
 	}
-	if n.unacked != 0 && !hurried && beat != 0 && beat == n.rounds.beat {
-		wait = sched.BeatEvery
-	} else if at := n.unacked; at != 0 {
-		if n.unacked = 0; !n.Oracle.EchoSuffices() {
-			n.Oracle.WantQuorumAck(at)
-		}
+	if unacked != 0 && !n.Oracle.EchoSuffices() {
+		n.Oracle.WantQuorumAck(unacked)
 	}
 	if n.RoundPutOff = !hurried && left > 0 && n.Oracle.CanWait(left); n.RoundPutOff {
 		return min(wait, sched.BeatEvery)

@@ -42,7 +42,7 @@ type Env struct {
 func (s *Shared) NewEnv(raft consensus.Env, host Host, batch *mvcc.Batch, latest *cache.Cache) *Env {
 	e := &Env{Env: raft, Shared: s, Host: host, Batch: batch, Cache: latest}
 	e.txns.Clock, e.txns.Recoverer = s.Clock, s.Coordinator
-	e.Order = s.Rounds.NewStripe(order.Needs{Env: &e.Env, Clock: s.Clock, Staleness: s.StaleErasures.Number, Refused: &e.Refused})
+	e.Order = s.Rounds.NewStripe(order.Needs{Env: &e.Env, Staleness: s.StaleErasures.Number, Refused: &e.Refused})
 	return e
 }
 

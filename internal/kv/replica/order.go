@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"github.com/ebbkv/ebb/internal/base/keys"
-	"github.com/ebbkv/ebb/internal/base/pb"
-)
+import "github.com/ebbkv/ebb/internal/base/keys"
 
 // This file connects a replica to package order.
 
@@ -26,21 +23,6 @@ func (q *Request) awaitQuorumAck() bool {
 	t := q.Txn()
 	writes := len(t.GetThen())+len(t.GetOtherwise()) > 0 || q.Group() != nil || q.IsFence() || q.GetMend() != nil
 	return writes && q.by.order.BeforeWrite(&q.Wait, (*unstamped)(q), q.Deadline)
-}
-
-// allowRound lets a round confirm a current read of users' keys, unless a successor could show a change to them without
-// waiting for a quorum ack. That takes a command of this leader's, and one that is still gathering has reached no successor.
-func (q *Request) allowRound() {
-	r := q.by
-	if q.Meta || q.GetGet() == nil && q.GetPage().GetRows() == nil || r.lead.changing || !r.env.Window.Policy.Allows(pb.GateReadsByRound) {
-		return
-	}
-	for i := range r.lead.inflight[:r.lead.proposed] {
-		if p := &r.lead.inflight[i]; p.changes(&q.Guard) || p.command.Mend != nil {
-			return
-		}
-	}
-	q.AllowRound()
 }
 
 // unstamped is a request as an order.Write.

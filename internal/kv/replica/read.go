@@ -32,7 +32,6 @@ func (r *Replica) readCurrent(q *Request, safe int64) (answered bool) {
 	if q.GetGet().GetCountClaims() {
 		r.countClaims(q)
 	}
-	q.allowRound()
 	return r.read(q, at, true)
 }
 

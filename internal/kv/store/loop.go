@@ -189,7 +189,7 @@ func (l *loop) turn(m *mail) {
 	l.node.renewLeases()
 	l.sealUnlessEarly()
 	l.node.flushPackets()
-	l.timers.rounds = l.now() + min(l.shared.Rounds.FlushRounds(l.runner.Beat(), l.leftAfterNextBeat()), upkeepEvery)
+	l.timers.rounds = l.now() + min(l.shared.Rounds.FlushRounds(l.leftAfterNextBeat()), upkeepEvery)
 	l.gets.start()
 	l.scans.start()
 	l.plans.start()

@@ -32,7 +32,7 @@ type pings struct {
 // since none may come to show that a leader has stood down.
 func (l *loop) planReview(packets bool) {
 	p := &l.pings
-	p.review = l.shared.Rounds.HearOracle(l.leases.Turn()) || packets || p.out && l.now() >= p.sent+pingGap
+	p.review = l.shared.Rounds.HearOracle() || packets || p.out && l.now() >= p.sent+pingGap
 }
 
 func (l *loop) confirming() bool {
@@ -49,7 +49,7 @@ func (l *loop) sendPings() {
 		return
 	}
 	*p = pings{turn: l.leases.Turn(), sent: l.now(), out: true, recent: p.recent}
-	l.shared.Rounds.AskForConfirmations(p.turn, l.runner.Beat(), l.node.ping)
+	l.shared.Rounds.AskForConfirmations(p.turn, l.node.ping)
 }
 
 func (s *Store) ping(p *lease.Peer) {

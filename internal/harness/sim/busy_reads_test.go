@@ -12,10 +12,10 @@ import (
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
-// Each scenario is a story from test/models/reads, in which a round would confirm a stale read if one part of the rule were missing.
+// In each scenario a busy leader goes on hearing the timekeepers, and would give a stale read if their rounds could confirm one.
 
-// byRounds is a range whose leader is on the beat, and is read so often that its rounds have no gap.
-type byRounds struct {
+// busyLeader is a range whose leader is on the beat, and is read at nearly every beat.
+type busyLeader struct {
 	*fleet
 	leader    *machine
 	followers []*machine
@@ -24,21 +24,21 @@ type byRounds struct {
 	resting bool
 }
 
-const roundsKey = "a"
+const busyKey = "a"
 
-func playByRounds(t *testing.T, script func(b *byRounds)) {
+func playBusyLeader(t *testing.T, script func(b *busyLeader)) {
 	t.Parallel()
 	for seed := range share(*scriptSeeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { playByRoundsOnce(t, seed, script) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playBusyLeaderOnce(t, seed, script) })
 	}
 }
 
-func playByRoundsOnce(t *testing.T, seed uint64, script func(b *byRounds)) {
+func playBusyLeaderOnce(t *testing.T, seed uint64, script func(b *busyLeader)) {
 	inSeededFleet(t, seed, 7, 1, 0, func(f *fleet) {
 		f.network.Weather.Latency = 100 * time.Microsecond
 		f.driver.Sleep(3 * time.Second)
-		r := f.replicasOf(roundsKey)
-		b, stopped, reading := &byRounds{fleet: f, leader: r[0], followers: r[1:]}, false, sched.NewGroup(f.driver)
+		r := f.replicasOf(busyKey)
+		b, stopped, reading := &busyLeader{fleet: f, leader: r[0], followers: r[1:]}, false, sched.NewGroup(f.driver)
 		f.onTheBeat()
 		b.put(b.leader, "old")
 		reading.Go(func() {
@@ -56,7 +56,7 @@ func playByRoundsOnce(t *testing.T, seed uint64, script func(b *byRounds)) {
 }
 
 // get returns "" if it is not answered promptly.
-func (b *byRounds) get(m *machine, key string) (value string) {
+func (b *busyLeader) get(m *machine, key string) (value string) {
 	answered := b.driver.NewSignal()
 	b.admin.Send(m.address, &pb.Request{TimeoutMs: 50, Op: &pb.Request_Get{Get: &pb.Get{Keys: [][]byte{[]byte(key)}}}}, func(r *pb.Response) {
 		for _, v := range r.GetGet().GetVersions() {
@@ -68,22 +68,22 @@ func (b *byRounds) get(m *machine, key string) (value string) {
 	return value
 }
 
-func (b *byRounds) txn(value string) *pb.Txn {
+func (b *busyLeader) txn(value string) *pb.Txn {
 	now := b.driver.Wall().UnixMicro()
 	b.writes++
-	return &pb.Txn{Client: 1, Sequence: b.writes, Start: now, Sent: now, Then: []*pb.Write{{Key: []byte(roundsKey), Value: []byte(value)}}}
+	return &pb.Txn{Client: 1, Sequence: b.writes, Start: now, Sent: now, Then: []*pb.Write{{Key: []byte(busyKey), Value: []byte(value)}}}
 }
 
 // put does not wait for the answer.
-func (b *byRounds) put(m *machine, value string) {
+func (b *busyLeader) put(m *machine, value string) {
 	b.admin.Send(m.address, &pb.Request{TimeoutMs: 50, Op: &pb.Request_Txn{Txn: b.txn(value)}}, func(*pb.Response) {})
 }
 
 // successorShowsNew keeps trying something on the followers, until one of them leads and answers with the new value.
-func (b *byRounds) successorShowsNew(try func(m *machine, value string)) bool {
+func (b *busyLeader) successorShowsNew(try func(m *machine, value string)) bool {
 	for end := b.world.Now() + 4*time.Second; b.world.Now() < end; b.driver.Sleep(5 * time.Millisecond) {
 		for _, m := range b.followers {
-			if try(m, "new"); b.get(m, roundsKey) == "new" {
+			if try(m, "new"); b.get(m, busyKey) == "new" {
 				return true
 			}
 		}
@@ -91,22 +91,22 @@ func (b *byRounds) successorShowsNew(try func(m *machine, value string)) bool {
 	return false
 }
 
-func (b *byRounds) replaceAndWrite() {
+func (b *busyLeader) replaceAndWrite() {
 	if !b.successorShowsNew(b.put) {
 		b.fail("scenario", "no successor has written")
 	}
 }
 
-func (b *byRounds) requireNoOldValue() {
+func (b *busyLeader) requireNoOldValue() {
 	for range 3 {
-		if b.get(b.leader, roundsKey) == "old" {
+		if b.get(b.leader, busyKey) == "old" {
 			b.fail("wrong answer", "the old leader answers with the old value")
 		}
 	}
 }
 
 // leaveOnlyRounds loses every other packet to and from the leader.
-func (b *byRounds) leaveOnlyRounds() (mend func()) {
+func (b *busyLeader) leaveOnlyRounds() (mend func()) {
 	return b.loseWhile(func(from, to string, message any) bool {
 		p, _ := message.(*pb.Packet)
 		return p != nil && p.Round == nil && (from == b.leader.address || to == b.leader.address)
@@ -114,27 +114,35 @@ func (b *byRounds) leaveOnlyRounds() (mend func()) {
 }
 
 // pause stops the leader and some others with their clocks. They wake cut off from the rest.
-func (b *byRounds) pause(others ...*machine) (thaw, mend func()) {
+func (b *busyLeader) pause(others ...*machine) (thaw, mend func()) {
 	paused := append(slices.DeleteFunc(others, func(m *machine) bool { return m == b.leader || slices.Contains(b.followers, m) }), b.leader)
 	mend, b.resting = b.separate(b.others(paused...), b.others(b.except(paused)...)), true
 	b.driver.Sleep(3 * time.Millisecond)
 	return b.onAll(paused, b.freezeMachine), mend
 }
 
-func (b *byRounds) keepers() []*machine { return b.having(b.epochOn(b.leader).KeeperIDs()) }
+func (b *busyLeader) keepers() []*machine { return b.having(b.epochOn(b.leader).KeeperIDs()) }
 
-func TestRoundConfirmsAReadWithoutTheFollowers(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
+// The simulator cannot revert a machine within one lease. But a reverted machine is in just the state of one that was paused for as long,
+// and only its followers know whether it wrote meanwhile. So the leader loses the time that a write takes, and hears from no follower.
+func TestBrieflyRevertedLeaderAnswersNoRead(t *testing.T) {
+	playBusyLeader(t, func(b *busyLeader) {
+		const lost = 14 * time.Millisecond
+		b.put(b.leader, "new")
+		if b.driver.Sleep(lost - 2*time.Millisecond); b.get(b.leader, busyKey) != "new" {
+			b.fail("scenario", "no write fits in %v", lost)
+		}
+		b.driver.Sleep(150 * time.Millisecond)
 		defer b.leaveOnlyRounds()()
-		if b.driver.Sleep(100 * time.Millisecond); b.get(b.leader, roundsKey) != "old" {
-			b.fail("scenario", "the read is not answered")
+		if b.during(b.freezeMachine(b.leader), lost); b.get(b.leader, busyKey) != "" {
+			b.fail("wrong answer", "the leader answers, though it may have forgotten a write")
 		}
 	})
 }
 
 // The leader's machine runs at half speed, so its lease outlasts the followers' promises.
 func TestRoundConfirmsNothingPastTheBound(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
+	playBusyLeader(t, func(b *busyLeader) {
 		defer b.leaveOnlyRounds()()
 		p, stopped, stutter := b.leader.incarnation.process, false, sched.NewGroup(b.driver)
 		stutter.Go(func() {
@@ -151,7 +159,7 @@ func TestRoundConfirmsNothingPastTheBound(t *testing.T) {
 }
 
 func TestEarlierRoundConfirmsNoRead(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
+	playBusyLeader(t, func(b *busyLeader) {
 		thaw, mend := b.pause()
 		defer mend()
 		b.replaceAndWrite()
@@ -161,7 +169,7 @@ func TestEarlierRoundConfirmsNoRead(t *testing.T) {
 }
 
 func TestKeepersOutOfReachConfirmNoRead(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
+	playBusyLeader(t, func(b *busyLeader) {
 		defer b.loseWhile(func(_, to string, message any) bool { return to == b.leader.address && roundOf(message) != nil })()
 		b.driver.Sleep(2500 * time.Millisecond)
 		thaw, mend := b.pause()
@@ -174,12 +182,12 @@ func TestKeepersOutOfReachConfirmNoRead(t *testing.T) {
 
 // The successor is sent its part of a transaction that has had its round elsewhere.
 func TestSuccessorWritesNothingUntilTheKeepersHaveItsClock(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
+	playBusyLeader(t, func(b *busyLeader) {
 		thaw, mend := b.pause(b.keepers()...)
 		defer mend()
 		var refusal *pb.Error
 		written := b.successorShowsNew(func(m *machine, value string) {
-			commit := &pb.Commit{Txn: b.txn(value), Anchor: []byte(roundsKey), ThenWrites: true, PreparedSucceeded: true}
+			commit := &pb.Commit{Txn: b.txn(value), Anchor: []byte(busyKey), ThenWrites: true, PreparedSucceeded: true}
 			commit.Id, commit.Deadline = &pb.LockID{High: 1, Low: b.writes}, commit.Txn.Sent+time.Second.Microseconds()
 			b.admin.Send(m.address, &pb.Request{TimeoutMs: 50, Op: &pb.Request_Commit{Commit: commit}}, func(r *pb.Response) {
 				if r.Error.GetCode() != pb.Code_NOT_LEADER {
@@ -187,11 +195,11 @@ func TestSuccessorWritesNothingUntilTheKeepersHaveItsClock(t *testing.T) {
 				}
 			})
 		})
-		if b.get(b.followers[0], roundsKey)+b.get(b.followers[1], roundsKey) == "" {
+		if b.get(b.followers[0], busyKey)+b.get(b.followers[1], busyKey) == "" {
 			b.fail("scenario", "no successor serves reads")
 		}
 		if thaw(); written {
-			b.requireNoOldValue()
+			b.fail("wrong answer", "a paused leader of release 0.6.0 would miss the write")
 		} else if !strings.Contains(refusal.GetMessage(), "timekeepers") {
 			b.fail("scenario", "the write is refused with %v", refusal)
 		}
@@ -199,7 +207,7 @@ func TestSuccessorWritesNothingUntilTheKeepersHaveItsClock(t *testing.T) {
 }
 
 func TestRoundConfirmsNoReadOfAKeyInFlight(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
+	playBusyLeader(t, func(b *busyLeader) {
 		keepers := b.keepers()
 		defer b.loseWhile(func(_, to string, message any) bool {
 			p, _ := message.(*pb.Packet)
@@ -219,9 +227,9 @@ func TestRoundConfirmsNoReadOfAKeyInFlight(t *testing.T) {
 
 // The successor's clock need not pass the bound, and the old leader never hears that it has taken over.
 func TestRoundConfirmsNothingAfterAHandover(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
+	playBusyLeader(t, func(b *busyLeader) {
 		const timeoutNow = 14 // raftpb.MsgTimeoutNow
-		id, resigned := b.routeOf(roundsKey).Range.Id, false
+		id, resigned := b.routeOf(busyKey).Range.Id, false
 		defer b.loseWhile(func(_, to string, message any) bool {
 			p, _ := message.(*pb.Packet)
 			resigned = resigned || slices.ContainsFunc(p.GetMessages(), func(m *pb.RangeMessage) bool { return m.Range == id && m.Type == timeoutNow })
@@ -233,23 +241,5 @@ func TestRoundConfirmsNothingAfterAHandover(t *testing.T) {
 		}
 		b.replaceAndWrite()
 		b.requireNoOldValue()
-	})
-}
-
-// A machine that has been reverted by a tenth of a second is in the state of one that was paused for that long. Only a follower knows.
-func TestRoundsConfirmNothingBetweenAGapAndAnEcho(t *testing.T) {
-	playByRounds(t, func(b *byRounds) {
-		mend := b.leaveOnlyRounds()
-		b.resting = true
-		b.driver.Sleep(3 * time.Millisecond)
-		b.during(b.freezeMachine(b.leader), 100*time.Millisecond)
-		b.resting = false
-		b.requireNoOldValue()
-		mend()
-		b.driver.Sleep(150 * time.Millisecond)
-		defer b.leaveOnlyRounds()()
-		if b.get(b.leader, roundsKey) != "old" {
-			b.fail("scenario", "an echo has not ended the doubt")
-		}
 	})
 }
