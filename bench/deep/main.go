@@ -26,7 +26,7 @@ import (
 
 type options struct {
 	ebb, data, memory string
-	cores             int
+	cores, writeMiB   int
 	delay, patience   time.Duration
 	profile           string
 }

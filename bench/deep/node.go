@@ -52,7 +52,8 @@ func init() {
 
 // start runs the node in dir. Of the options it takes the settings, the split keys and more of the environment, as Wrap.
 func (n *node) start(ctx context.Context, o devcluster.Options) (err error) {
-	env := []string{"env", "GOMAXPROCS=" + strconv.Itoa(n.cores), devcluster.ReadDelayVariable + "=" + n.delay.String()}
+	env := []string{"env", "GOMAXPROCS=" + strconv.Itoa(n.cores), devcluster.ReadDelayVariable + "=" + n.delay.String(),
+		devcluster.WriteRateVariable + "=" + strconv.Itoa(n.writeMiB<<20)}
 	if o.Wrap != nil {
 		env = append(env, o.Wrap(0)...)
 	}

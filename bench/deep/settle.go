@@ -45,35 +45,50 @@ func init() {
 // beside sends requests at a steady rate while wait runs. Four in five read any invoice, and the rest write a new key beside it.
 func (n *node) beside(ctx context.Context, rate int, wait func() error) (string, error) {
 	var (
-		mu      sync.Mutex
-		took    []time.Duration
-		failed  error
-		running sync.WaitGroup
+		mu         sync.Mutex
+		gets, puts []time.Duration
+		sublevels  float64
+		failed     error
+		running    sync.WaitGroup
 	)
 	request := func() {
-		began, k := time.Now(), key(rand.IntN(n.Ranges*n.Keys))
+		began, k, took := time.Now(), key(rand.IntN(n.Ranges*n.Keys)), &gets
 		var err error
 		if rand.IntN(5) == 0 {
+			took = &puts
 			_, err = n.db.Put(ctx, append(k, "/note"...), []byte("seen"))
 		} else {
 			_, err = n.db.Get(ctx, k)
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		took, failed = append(took, time.Since(began)), cmp.Or(failed, err)
+		*took, failed = append(*took, time.Since(began)), cmp.Or(failed, err)
 	}
-	done := make(chan error)
+	done, before := make(chan error), n.metrics(ctx)
 	go func() { done <- wait() }()
-	for tick := time.Tick(time.Second / time.Duration(rate)); ; {
+	for tick, look := time.Tick(time.Second/time.Duration(rate)), time.Tick(time.Second); ; {
 		select {
 		case <-tick:
 			running.Go(request)
+		case <-look:
+			sublevels = max(sublevels, n.metrics(ctx)["ebb_engine_sublevels"])
 		case err := <-done:
 			running.Wait()
-			if slices.Sort(took); len(took) == 0 {
-				return "requests=0", err
+			after := n.metrics(ctx)
+			written := func(by string) float64 {
+				series := `ebb_engine_written_bytes_total{by="` + by + `"}`
+				return (after[series] - before[series]) / 1e6
 			}
-			return fmt.Sprintf("requests=%d p50=%v p99=%v", len(took), took[len(took)/2], took[len(took)*99/100]), errors.Join(err, failed)
+			return fmt.Sprintf("gets: %s puts: %s sublevels=%.0f flushedMB=%.0f compactedMB=%.0f",
+				spread(gets), spread(puts), sublevels, written("flush"), written("compaction")), errors.Join(err, failed)
 		}
 	}
+}
+
+func spread(took []time.Duration) string {
+	if slices.Sort(took); len(took) == 0 {
+		return "none"
+	}
+	at := func(percent int) time.Duration { return took[(len(took)-1)*percent/100].Round(100 * time.Microsecond) }
+	return fmt.Sprintf("n=%d p50=%v p99=%v max=%v", len(took), at(50), at(99), at(100))
 }

@@ -43,6 +43,10 @@ func init() {
 		n.delay = time.Duration(micros) * time.Microsecond
 		return "", nil
 	})
+	steps["disk"] = ofNumber(":MIB  let the disk write only so much a second, from the next start", func(n *node, _ context.Context, mib int) (string, error) {
+		n.writeMiB = mib
+		return "", nil
+	})
 	steps["stop"] = step{"  stop the node, and start it again", func(ctx context.Context, n *node, _ []string) (string, error) {
 		began := time.Now()
 		n.stop()

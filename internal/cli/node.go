@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -51,6 +52,11 @@ It logs to standard error, as JSON with --json.`,
 			if delay := os.Getenv(devcluster.ReadDelayVariable); delay != "" {
 				if config.Tuning.ReadDelay, err = time.ParseDuration(delay); err != nil {
 					return usagef("%s: %w", devcluster.ReadDelayVariable, err)
+				}
+			}
+			if rate := os.Getenv(devcluster.WriteRateVariable); rate != "" {
+				if config.Tuning.WriteRate, err = strconv.ParseInt(rate, 10, 64); err != nil {
+					return usagef("%s: %w", devcluster.WriteRateVariable, err)
 				}
 			}
 			config.Fatal = func(err error) {

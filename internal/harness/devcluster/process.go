@@ -22,6 +22,9 @@ const ThinSlicesVariable = "EBB_TEST_THIN_SLICES"
 // ReadDelayVariable in a node's environment is a duration that is added to each read of its tables. It is for benchmarks.
 const ReadDelayVariable = "EBB_TEST_READ_DELAY"
 
+// WriteRateVariable in a node's environment is the bytes a second that its disk writes. It is for benchmarks.
+const WriteRateVariable = "EBB_TEST_WRITE_RATE"
+
 // SmallChunksVariable in a node's environment has it store its index of changes in chunks of about 200 changes, as a range does that
 // takes three writes a second. It is for benchmarks that write a day's history in minutes.
 const SmallChunksVariable = "EBB_TEST_SMALL_CHUNKS"

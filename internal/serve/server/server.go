@@ -21,6 +21,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/blocking"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/object"
+	"github.com/ebbkv/ebb/internal/storage/slowdisk"
 	"github.com/ebbkv/ebb/internal/transport"
 	"github.com/ebbkv/ebb/internal/transport/socket"
 )
@@ -107,7 +108,7 @@ func Start(config Config) (_ *Server, err error) {
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	requests := transport.NewMemory(requestMemory(config.Memory))
 	s.node, err = node.Start(node.Config{
-		Runtime: sched.Real, FS: blocking.FS, Dir: config.Dir, Tuning: config.Tuning, RunRecord: record, Logger: config.Logger,
+		Runtime: sched.Real, FS: slowdisk.New(blocking.FS, config.Tuning.WriteRate), Dir: config.Dir, Tuning: config.Tuning, RunRecord: record, Logger: config.Logger,
 		Address: advertise, Listens: acceptsAt(listener), Machine: machineAddresses(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
 		Network: s.pool, SendPacket: s.pool.SendPacket, NoteVersion: s.pool.SetClusterVersion, Loop: s.poller, Usage: usage, Withheld: new(stealMeter).withheld, CertExpires: certExpires, Fatal: config.Fatal, ThinSlices: config.ThinSlices,
 	})

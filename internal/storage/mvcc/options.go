@@ -48,6 +48,8 @@ type Tuning struct {
 	Zstd bool
 	// ReadDelay is added to each read of a file, so that a benchmark has a slow disk whatever the kernel has cached.
 	ReadDelay time.Duration
+	// WriteRate, if set, is the bytes a second that all of a node's files may take. It too is for benchmarks.
+	WriteRate int64
 	// SmallChunks lets a benchmark that writes quickly have the index of a range that is written slowly.
 	SmallChunks bool
 }
