@@ -208,7 +208,7 @@ The second had only 7,000 puts a second beside it. None failed, and the slowest 
 
 **The plan was at 92% of its room.** It had 7.7 million exceptions after 19 minutes, so two more minutes of traffic would have had it refused. Four of those minutes were the drill's fault: it waited for the lost node to settle, which it no longer does.
 
-**Writes timed out while the rewind settled, and reads hardly did:** a get's p99 was 93 ms. The third run had that too. I did not find the cause. Slow hosts whose compactions fell behind are the suspect.
+**Writes timed out while the rewind settled, and reads hardly did:** a get's p99 was 93 ms. The third run had that too. I did not find the cause. Slow hosts whose compactions fell behind are the suspect. [One cause](bugs/settling-had-writes-refused.md) has since been fixed.
 
 **Backlogs outlived their use.** Five minutes after the overwrite, with no replica behind, nodes still held up to 5 GB of them. They give way on a full disk, so nothing failed, and I did not look further.
 Collection freed 23 MB on the median node, since the pins needed all the rest. That node ended with 21 GB on its disk.

@@ -118,7 +118,7 @@ func (n *node) measure(ctx context.Context, text string, profiled bool) error {
 	result, err := steps[words[0]].run(ctx, n, words[1:])
 	took, after := time.Since(began), n.metrics(context.WithoutCancel(ctx))
 	if err != nil {
-		result, err = "FAILED: "+err.Error(), fmt.Errorf("%s failed", text)
+		result, err = strings.TrimSpace(result+" FAILED: "+err.Error()), fmt.Errorf("%s failed", text)
 	}
 	grew := func(series string) float64 { return after[series] - before[series] }
 	if result != "" {

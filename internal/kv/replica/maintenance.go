@@ -130,7 +130,7 @@ func (c *MaintenanceStep) applyEdits() {
 // stride goes on with a pass, and commits the edits of all but its last stride. A small budget, as the simulator has, gets few.
 func (c *MaintenanceStep) stride(from []byte, budget int, pass func(from []byte, budget int) (*mvcc.Edits, []byte, error)) (err error) {
 	for left := min(c.strides, 1+budget/stridesPerStep); ; left, from = left-1, c.resume {
-		if c.edits, c.resume, err = pass(from, budget); err != nil || left == 1 || !c.edits.Standalone() {
+		if c.edits, c.resume, err = pass(from, budget); err != nil || left == 1 || !c.edits.Standalone() || c.reader.Congested() {
 			c.from = from
 			return err
 		}

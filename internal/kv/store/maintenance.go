@@ -92,7 +92,7 @@ func (s *Store) maintain(w *maintenanceWorker) {
 			if step != nil {
 				step.End()
 			}
-			if step, w.span, waiting = nil, nil, s.space.awaitsReclaiming() || s.loop.flooded(); !waiting {
+			if step, w.span, waiting = nil, nil, s.space.awaitsReclaiming() || s.loop.flooded() || s.engine.Congested(); !waiting {
 				step, waiting = s.nextStep(w, s.now()-began)
 			}
 		}

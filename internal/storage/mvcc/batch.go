@@ -109,6 +109,7 @@ func (b *Batch) Apply(edits *Edits) {
 	if edits.Empty() {
 		return
 	}
+	b.engine.upkeep.noteEdits(edits.batch.Len())
 	b.Grow(edits.batch.Len())
 	b.check(b.batch.Apply(&edits.batch, nil))
 	b.freed += edits.Freed

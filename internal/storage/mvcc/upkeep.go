@@ -63,6 +63,7 @@ type upkeep struct {
 	floor atomic.Uint64
 	short atomic.Bool
 
+	edits   editAllowance
 	garbage reclaimer
 	blobs   blobRewrites
 	narrow  narrowing
@@ -164,6 +165,7 @@ func (u *upkeep) committed(bytes, freed uint64) {
 	if total := u.written.Add(bytes); total/step != (total-bytes)/step {
 		u.notify()
 	}
+	u.edits.add(int64(bytes / editShare))
 	u.garbage.deleted(freed)
 }
 

@@ -1,0 +1,34 @@
+# Settling on a slow disk had users' writes refused
+
+**Found by** the hard case on 72 machines, whose disks were capped at 125 MiB a second.
+
+**How it showed.** While a rewind of everything settled, [100,460 calls timed out](../the-hard-case.md#the-fourth-run). A put's p99 was 6.7 s, and a get's 93 ms.
+
+**Cause.** Settling gave way only to lateness of the loop and the log, and not even to that once it was five minutes old. Nothing tied it to what the disk could compact. It waited for flushes only at four memtables, and users' writes are refused at three, or at 24 sublevels.
+So it drove the engine into refusing, and went on writing while users could not. Collection had the same freedom. Reads are never refused, which is why they hardly suffered.
+That is shown on one node below. For the large run it is an inference: the median node settled for 425 s, so it had two minutes without a limit.
+
+**Fix.** Settling and collection wait while level 0 has 12 sublevels, or a flush is under way and a quarter of the next memtable is written. Compaction has no limit from 12, and users' writes are not yet slowed.
+Users may keep the engine that far behind by themselves, so the two may still write a fifth of all bytes then. On a disk that is short of room they do not wait, since compactions may need their deletions.
+
+| Not chosen | Why |
+|---|---|
+| Wait from 8 sublevels | Compaction is still paced there, so it would have to inherit settling's deadline. A shallower level 0 is also rewritten more often. |
+| Pause inside a step, as the budget does | The step's reader would pin memtables and tables for minutes. |
+| Wait without the fifth | A lasting flood of writes would stop collection until the disk filled, and leave rewinds refused for their markers. |
+
+**Measured.** One node of 256 MiB settles 825 MB, on a disk that writes 20 MiB a second. At 15 requests a second the budget sets no limit, as after the five minutes. The machine was crowded, and each is one run.
+
+```sh
+go run -C bench ./deep -data DIR -ranges 4 build
+go run -C bench ./deep -data DIR -memory 256MiB overwrite:3 rest disk:20 cold calm:15 wide settle:15
+```
+
+| | Before | After |
+|---|---|---|
+| Puts | Some timed out after 30 s, "behind with writes" | p99 161 ms, and 207 at worst |
+| Until the markers are gone | 61 s | 164 s |
+
+**Cost.** Markers last until the disk has taken the work. Before, they went sooner and left the compactions to be done.
+
+**Test.** `TestSettlingOnASlowDiskRefusesNoWrite` for flushes, and `TestEditsWaitForCompactionButGetAShare`.
