@@ -30,7 +30,7 @@ func init() {
 		Narrow: func(req, part *pb.Request, spans []*pb.Span) {
 			p := req.GetProbe()
 			part.Op = &pb.Request_Probe{Probe: &pb.Probe{
-				Spans: spans, Arm: p.GetArm(), Requested: p.GetRequested(), WrittenAfter: p.GetWrittenAfter(), Through: p.GetThrough(),
+				Spans: spans, Arm: p.GetArm(), Requested: p.GetRequested(), WrittenAfter: p.GetWrittenAfter(), Through: p.GetThrough(), Limit: p.GetLimit(),
 			}}
 		},
 	})

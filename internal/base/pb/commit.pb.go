@@ -1345,7 +1345,9 @@ type Probe struct {
 	// Also wait until every write up to this timestamp has been applied or is under a lock.
 	Through int64 `protobuf:"varint,571,opt,name=through,proto3" json:"through,omitempty"`
 	// With arm: when the rewind was asked for. It gives way only to writes that began before then, or with 0 to all.
-	Requested     int64 `protobuf:"varint,595,opt,name=requested,proto3" json:"requested,omitempty"`
+	Requested int64 `protobuf:"varint,595,opt,name=requested,proto3" json:"requested,omitempty"`
+	// If set, the probe only sets this limit. A range whose spans have been written since the job last asked answers with WriteRates.
+	Limit         *WriteLimit `protobuf:"bytes,4000,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1417,140 @@ func (x *Probe) GetRequested() int64 {
 	return 0
 }
 
+func (x *Probe) GetLimit() *WriteLimit {
+	if x != nil {
+		return x.Limit
+	}
+	return nil
+}
+
+// WriteLimit has a leader count the writes to a repair's keys, and slow them, so that the repair catches up with them.
+type WriteLimit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Writes a second, for each of a range's streams: small writes, batches, and the parts of transactions anchored elsewhere. 0 is no limit.
+	Rate float64 `protobuf:"fixed64,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// How long it lasts unless it is renewed.
+	LifeMs        uint32 `protobuf:"varint,3,opt,name=life_ms,json=lifeMs,proto3" json:"life_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteLimit) Reset() {
+	*x = WriteLimit{}
+	mi := &file_commit_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteLimit) ProtoMessage() {}
+
+func (x *WriteLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_commit_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteLimit.ProtoReflect.Descriptor instead.
+func (*WriteLimit) Descriptor() ([]byte, []int) {
+	return file_commit_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WriteLimit) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *WriteLimit) GetRate() float64 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *WriteLimit) GetLifeMs() uint32 {
+	if x != nil {
+		return x.LifeMs
+	}
+	return 0
+}
+
+// WriteRates are in writes a second, since a job last set its limit in a range.
+type WriteRates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that the range has let through.
+	Passed float64 `protobuf:"fixed64,1,opt,name=passed,proto3" json:"passed,omitempty"`
+	// The same, but no stream counts for more than the limit, and a batch is spread over the time that it takes at that.
+	Paid float64 `protobuf:"fixed64,2,opt,name=paid,proto3" json:"paid,omitempty"`
+	// The part of paid that the busiest stream has.
+	Busiest       float64 `protobuf:"fixed64,3,opt,name=busiest,proto3" json:"busiest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteRates) Reset() {
+	*x = WriteRates{}
+	mi := &file_commit_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteRates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteRates) ProtoMessage() {}
+
+func (x *WriteRates) ProtoReflect() protoreflect.Message {
+	mi := &file_commit_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteRates.ProtoReflect.Descriptor instead.
+func (*WriteRates) Descriptor() ([]byte, []int) {
+	return file_commit_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *WriteRates) GetPassed() float64 {
+	if x != nil {
+		return x.Passed
+	}
+	return 0
+}
+
+func (x *WriteRates) GetPaid() float64 {
+	if x != nil {
+		return x.Paid
+	}
+	return 0
+}
+
+func (x *WriteRates) GetBusiest() float64 {
+	if x != nil {
+		return x.Busiest
+	}
+	return 0
+}
+
 // Written is the timestamp of a range's latest write, or the highest int64 while one is under way.
 type Written struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1425,7 +1561,7 @@ type Written struct {
 
 func (x *Written) Reset() {
 	*x = Written{}
-	mi := &file_commit_proto_msgTypes[16]
+	mi := &file_commit_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1573,7 @@ func (x *Written) String() string {
 func (*Written) ProtoMessage() {}
 
 func (x *Written) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[16]
+	mi := &file_commit_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1586,7 @@ func (x *Written) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Written.ProtoReflect.Descriptor instead.
 func (*Written) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{16}
+	return file_commit_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Written) GetAt() int64 {
@@ -1476,7 +1612,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_commit_proto_msgTypes[17]
+	mi := &file_commit_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1624,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[17]
+	mi := &file_commit_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1637,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{17}
+	return file_commit_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hold) GetId() *LockID {
@@ -1551,7 +1687,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_commit_proto_msgTypes[18]
+	mi := &file_commit_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1699,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_commit_proto_msgTypes[18]
+	mi := &file_commit_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1712,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_commit_proto_rawDescGZIP(), []int{18}
+	return file_commit_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Release) GetId() *LockID {
@@ -1717,13 +1853,24 @@ const file_commit_proto_rawDesc = "" +
 	"\x06pieces\x18\xd4\x02 \x03(\v2\r.ebb.v1.StageR\x06pieces\"@\n" +
 	"\x06Forget\x12\x1e\n" +
 	"\x02id\x18\x01 \x01(\v2\x0e.ebb.v1.LockIDR\x02id\x12\x16\n" +
-	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"\x9d\x01\n" +
+	"\x06anchor\x18\x02 \x01(\fR\x06anchor\"\xc8\x01\n" +
 	"\x05Probe\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12\x10\n" +
 	"\x03arm\x18\x02 \x01(\x03R\x03arm\x12$\n" +
 	"\rwritten_after\x18\xba\x04 \x01(\x03R\fwrittenAfter\x12\x19\n" +
 	"\athrough\x18\xbb\x04 \x01(\x03R\athrough\x12\x1d\n" +
-	"\trequested\x18\xd3\x04 \x01(\x03R\trequested\"\x19\n" +
+	"\trequested\x18\xd3\x04 \x01(\x03R\trequested\x12)\n" +
+	"\x05limit\x18\xa0\x1f \x01(\v2\x12.ebb.v1.WriteLimitR\x05limit\"K\n" +
+	"\n" +
+	"WriteLimit\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\x01R\x04rate\x12\x17\n" +
+	"\alife_ms\x18\x03 \x01(\rR\x06lifeMs\"R\n" +
+	"\n" +
+	"WriteRates\x12\x16\n" +
+	"\x06passed\x18\x01 \x01(\x01R\x06passed\x12\x12\n" +
+	"\x04paid\x18\x02 \x01(\x01R\x04paid\x12\x18\n" +
+	"\abusiest\x18\x03 \x01(\x01R\abusiest\"\x19\n" +
 	"\aWritten\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\"\x9b\x01\n" +
 	"\x04Hold\x12\x1e\n" +
@@ -1749,7 +1896,7 @@ func file_commit_proto_rawDescGZIP() []byte {
 	return file_commit_proto_rawDescData
 }
 
-var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_commit_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_commit_proto_goTypes = []any{
 	(*LockID)(nil),        // 0: ebb.v1.LockID
 	(*Lock)(nil),          // 1: ebb.v1.Lock
@@ -1767,68 +1914,71 @@ var file_commit_proto_goTypes = []any{
 	(*Resolve)(nil),       // 13: ebb.v1.Resolve
 	(*Forget)(nil),        // 14: ebb.v1.Forget
 	(*Probe)(nil),         // 15: ebb.v1.Probe
-	(*Written)(nil),       // 16: ebb.v1.Written
-	(*Hold)(nil),          // 17: ebb.v1.Hold
-	(*Release)(nil),       // 18: ebb.v1.Release
-	(*Span)(nil),          // 19: ebb.v1.Span
-	(*Txn)(nil),           // 20: ebb.v1.Txn
-	(*Error)(nil),         // 21: ebb.v1.Error
-	(*Rule)(nil),          // 22: ebb.v1.Rule
-	(*Group)(nil),         // 23: ebb.v1.Group
-	(*GroupResult)(nil),   // 24: ebb.v1.GroupResult
-	(*TxnResult)(nil),     // 25: ebb.v1.TxnResult
-	(*Stage)(nil),         // 26: ebb.v1.Stage
+	(*WriteLimit)(nil),    // 16: ebb.v1.WriteLimit
+	(*WriteRates)(nil),    // 17: ebb.v1.WriteRates
+	(*Written)(nil),       // 18: ebb.v1.Written
+	(*Hold)(nil),          // 19: ebb.v1.Hold
+	(*Release)(nil),       // 20: ebb.v1.Release
+	(*Span)(nil),          // 21: ebb.v1.Span
+	(*Txn)(nil),           // 22: ebb.v1.Txn
+	(*Error)(nil),         // 23: ebb.v1.Error
+	(*Rule)(nil),          // 24: ebb.v1.Rule
+	(*Group)(nil),         // 25: ebb.v1.Group
+	(*GroupResult)(nil),   // 26: ebb.v1.GroupResult
+	(*TxnResult)(nil),     // 27: ebb.v1.TxnResult
+	(*Stage)(nil),         // 28: ebb.v1.Stage
 }
 var file_commit_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Lock.id:type_name -> ebb.v1.LockID
-	19, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
-	20, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
+	21, // 1: ebb.v1.Lock.spans:type_name -> ebb.v1.Span
+	22, // 2: ebb.v1.Lock.txn:type_name -> ebb.v1.Txn
 	2,  // 3: ebb.v1.Lock.fence:type_name -> ebb.v1.Fence
-	19, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
-	21, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
-	21, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
-	20, // 7: ebb.v1.Lock.members:type_name -> ebb.v1.Txn
-	22, // 8: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
-	19, // 9: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
-	22, // 10: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
+	21, // 4: ebb.v1.Lock.shared:type_name -> ebb.v1.Span
+	23, // 5: ebb.v1.Lock.then_error:type_name -> ebb.v1.Error
+	23, // 6: ebb.v1.Lock.otherwise_error:type_name -> ebb.v1.Error
+	22, // 7: ebb.v1.Lock.members:type_name -> ebb.v1.Txn
+	24, // 8: ebb.v1.Fence.rule:type_name -> ebb.v1.Rule
+	21, // 9: ebb.v1.Marker.spans:type_name -> ebb.v1.Span
+	24, // 10: ebb.v1.Marker.rule:type_name -> ebb.v1.Rule
 	1,  // 11: ebb.v1.Prepare.lock:type_name -> ebb.v1.Lock
-	23, // 12: ebb.v1.Prepare.group:type_name -> ebb.v1.Group
+	25, // 12: ebb.v1.Prepare.group:type_name -> ebb.v1.Group
 	5,  // 13: ebb.v1.Prepare.spare:type_name -> ebb.v1.Spare
-	19, // 14: ebb.v1.Spare.concerned:type_name -> ebb.v1.Span
+	21, // 14: ebb.v1.Spare.concerned:type_name -> ebb.v1.Span
 	7,  // 15: ebb.v1.PrepareResult.then:type_name -> ebb.v1.Effect
 	7,  // 16: ebb.v1.PrepareResult.otherwise:type_name -> ebb.v1.Effect
-	24, // 17: ebb.v1.PrepareResult.group:type_name -> ebb.v1.GroupResult
-	21, // 18: ebb.v1.Effect.error:type_name -> ebb.v1.Error
+	26, // 17: ebb.v1.PrepareResult.group:type_name -> ebb.v1.GroupResult
+	23, // 18: ebb.v1.Effect.error:type_name -> ebb.v1.Error
 	0,  // 19: ebb.v1.Commit.id:type_name -> ebb.v1.LockID
-	20, // 20: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
-	19, // 21: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
+	22, // 20: ebb.v1.Commit.txn:type_name -> ebb.v1.Txn
+	21, // 21: ebb.v1.Commit.prepared:type_name -> ebb.v1.Span
 	7,  // 22: ebb.v1.Commit.prepared_then:type_name -> ebb.v1.Effect
 	7,  // 23: ebb.v1.Commit.prepared_otherwise:type_name -> ebb.v1.Effect
-	23, // 24: ebb.v1.Commit.group:type_name -> ebb.v1.Group
-	25, // 25: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
+	25, // 24: ebb.v1.Commit.group:type_name -> ebb.v1.Group
+	27, // 25: ebb.v1.CommitResult.result:type_name -> ebb.v1.TxnResult
 	10, // 26: ebb.v1.CommitResult.outcome:type_name -> ebb.v1.Outcome
-	24, // 27: ebb.v1.CommitResult.group:type_name -> ebb.v1.GroupResult
+	26, // 27: ebb.v1.CommitResult.group:type_name -> ebb.v1.GroupResult
 	10, // 28: ebb.v1.Outcome.members:type_name -> ebb.v1.Outcome
 	0,  // 29: ebb.v1.Decision.id:type_name -> ebb.v1.LockID
 	10, // 30: ebb.v1.Decision.outcome:type_name -> ebb.v1.Outcome
-	19, // 31: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
+	21, // 31: ebb.v1.Decision.prepared:type_name -> ebb.v1.Span
 	0,  // 32: ebb.v1.Decide.id:type_name -> ebb.v1.LockID
 	0,  // 33: ebb.v1.Resolve.id:type_name -> ebb.v1.LockID
-	19, // 34: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
+	21, // 34: ebb.v1.Resolve.spans:type_name -> ebb.v1.Span
 	10, // 35: ebb.v1.Resolve.outcome:type_name -> ebb.v1.Outcome
-	26, // 36: ebb.v1.Resolve.pieces:type_name -> ebb.v1.Stage
+	28, // 36: ebb.v1.Resolve.pieces:type_name -> ebb.v1.Stage
 	0,  // 37: ebb.v1.Forget.id:type_name -> ebb.v1.LockID
-	19, // 38: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
-	0,  // 39: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
-	19, // 40: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
-	19, // 41: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
-	0,  // 42: ebb.v1.Release.id:type_name -> ebb.v1.LockID
-	19, // 43: ebb.v1.Release.spans:type_name -> ebb.v1.Span
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	21, // 38: ebb.v1.Probe.spans:type_name -> ebb.v1.Span
+	16, // 39: ebb.v1.Probe.limit:type_name -> ebb.v1.WriteLimit
+	0,  // 40: ebb.v1.Hold.id:type_name -> ebb.v1.LockID
+	21, // 41: ebb.v1.Hold.spans:type_name -> ebb.v1.Span
+	21, // 42: ebb.v1.Hold.whole:type_name -> ebb.v1.Span
+	0,  // 43: ebb.v1.Release.id:type_name -> ebb.v1.LockID
+	21, // 44: ebb.v1.Release.spans:type_name -> ebb.v1.Span
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_commit_proto_init() }
@@ -1846,7 +1996,7 @@ func file_commit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_commit_proto_rawDesc), len(file_commit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -394,6 +394,46 @@ func (m *Probe) decode(data []byte, borrow bool) error {
 			m.Through = int64(d.varint())
 		case 595:
 			m.Requested = int64(d.varint())
+		case 4000:
+			d.check(orNew(&m.Limit).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *WriteLimit) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *WriteLimit) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *WriteLimit) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Job = d.varint()
+		case 2:
+			m.Rate = d.double()
+		case 3:
+			m.LifeMs = uint32(d.varint())
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *WriteRates) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *WriteRates) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *WriteRates) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Passed = d.double()
+		case 2:
+			m.Paid = d.double()
+		case 3:
+			m.Busiest = d.double()
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -65,6 +65,8 @@ const (
 	GateCheckFreezes Gate = Version7
 	// GateUnrelatedFixes is for Fix.unrelated. It would refuse it.
 	GateUnrelatedFixes Gate = Version7
+	// GateWriteLimits is for Probe.limit. It would take that for a plain probe, and wait for locks.
+	GateWriteLimits Gate = Version7
 	// GateClearSeen is for ClearCheck.until. It would refuse it.
 	GateClearSeen Gate = Version7
 	// GateRulings is for ChainsQuery.rulings and Account.ruled. It would let an undo reverse a later rewind.

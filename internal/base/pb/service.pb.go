@@ -2037,6 +2037,7 @@ type Response struct {
 	//	*Response_Commit
 	//	*Response_Outcome
 	//	*Response_Wide
+	//	*Response_WriteRates
 	//	*Response_TakenBack
 	//	*Response_Applied
 	//	*Response_Hello
@@ -2302,6 +2303,15 @@ func (x *Response) GetWide() *WideResult {
 	if x != nil {
 		if x, ok := x.Result.(*Response_Wide); ok {
 			return x.Wide
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetWriteRates() *WriteRates {
+	if x != nil {
+		if x, ok := x.Result.(*Response_WriteRates); ok {
+			return x.WriteRates
 		}
 	}
 	return nil
@@ -2753,6 +2763,10 @@ type Response_Wide struct {
 	Wide *WideResult `protobuf:"bytes,19,opt,name=wide,proto3,oneof"`
 }
 
+type Response_WriteRates struct {
+	WriteRates *WriteRates `protobuf:"bytes,4000,opt,name=write_rates,json=writeRates,proto3,oneof"`
+}
+
 type Response_TakenBack struct {
 	TakenBack bool `protobuf:"varint,180,opt,name=taken_back,json=takenBack,proto3,oneof"`
 }
@@ -2952,6 +2966,8 @@ func (*Response_Commit) isResponse_Result() {}
 func (*Response_Outcome) isResponse_Result() {}
 
 func (*Response_Wide) isResponse_Result() {}
+
+func (*Response_WriteRates) isResponse_Result() {}
 
 func (*Response_TakenBack) isResponse_Result() {}
 
@@ -3517,7 +3533,7 @@ const file_service_proto_rawDesc = "" +
 	"\rrecovery_step\x18\xf6\x03 \x01(\v2\x14.ebb.v1.RecoveryStepH\x00R\frecoveryStep\x12E\n" +
 	"\x10confirm_recovery\x18\xf7\x03 \x01(\v2\x17.ebb.v1.ConfirmRecoveryH\x00R\x0fconfirmRecovery\x129\n" +
 	"\flog_counters\x18\x9c\x18 \x01(\v2\x13.ebb.v1.LogCountersH\x00R\vlogCountersB\x04\n" +
-	"\x02opJ\x04\b]\x10^\"\xd3\x18\n" +
+	"\x02opJ\x04\b]\x10^\"\x8b\x19\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12#\n" +
@@ -3543,7 +3559,9 @@ const file_service_proto_rawDesc = "" +
 	"\aprepare\x18\r \x01(\v2\x15.ebb.v1.PrepareResultH\x00R\aprepare\x12.\n" +
 	"\x06commit\x18\x0e \x01(\v2\x14.ebb.v1.CommitResultH\x00R\x06commit\x12+\n" +
 	"\aoutcome\x18\x0f \x01(\v2\x0f.ebb.v1.OutcomeH\x00R\aoutcome\x12(\n" +
-	"\x04wide\x18\x13 \x01(\v2\x12.ebb.v1.WideResultH\x00R\x04wide\x12 \n" +
+	"\x04wide\x18\x13 \x01(\v2\x12.ebb.v1.WideResultH\x00R\x04wide\x126\n" +
+	"\vwrite_rates\x18\xa0\x1f \x01(\v2\x12.ebb.v1.WriteRatesH\x00R\n" +
+	"writeRates\x12 \n" +
 	"\n" +
 	"taken_back\x18\xb4\x01 \x01(\bH\x00R\ttakenBack\x12\x1b\n" +
 	"\aapplied\x18\xdc\x01 \x01(\x04H\x00R\aapplied\x12+\n" +
@@ -3756,48 +3774,49 @@ var file_service_proto_goTypes = []any{
 	(*PrepareResult)(nil),         // 117: ebb.v1.PrepareResult
 	(*CommitResult)(nil),          // 118: ebb.v1.CommitResult
 	(*Outcome)(nil),               // 119: ebb.v1.Outcome
-	(*HelloResult)(nil),           // 120: ebb.v1.HelloResult
-	(*LookupResult)(nil),          // 121: ebb.v1.LookupResult
-	(*Policy)(nil),                // 122: ebb.v1.Policy
-	(*Pin)(nil),                   // 123: ebb.v1.Pin
-	(*Status)(nil),                // 124: ebb.v1.Status
-	(*NodeStatus)(nil),            // 125: ebb.v1.NodeStatus
-	(*RangeList)(nil),             // 126: ebb.v1.RangeList
-	(*JoinResult)(nil),            // 127: ebb.v1.JoinResult
-	(*ReportResult)(nil),          // 128: ebb.v1.ReportResult
-	(*ControlResult)(nil),         // 129: ebb.v1.ControlResult
-	(*Job)(nil),                   // 130: ebb.v1.Job
-	(*JobList)(nil),               // 131: ebb.v1.JobList
-	(*PreviewResult)(nil),         // 132: ebb.v1.PreviewResult
-	(*StoredTransactionList)(nil), // 133: ebb.v1.StoredTransactionList
-	(*LeftKeys)(nil),              // 134: ebb.v1.LeftKeys
-	(*SavedPreview)(nil),          // 135: ebb.v1.SavedPreview
-	(*SliceCount)(nil),            // 136: ebb.v1.SliceCount
-	(*CacheResult)(nil),           // 137: ebb.v1.CacheResult
-	(*StoredDraft)(nil),           // 138: ebb.v1.StoredDraft
-	(*FixResult)(nil),             // 139: ebb.v1.FixResult
-	(*UserList)(nil),              // 140: ebb.v1.UserList
-	(*User)(nil),                  // 141: ebb.v1.User
-	(*FreezeList)(nil),            // 142: ebb.v1.FreezeList
-	(*FeedList)(nil),              // 143: ebb.v1.FeedList
-	(*CheckList)(nil),             // 144: ebb.v1.CheckList
-	(*IndexList)(nil),             // 145: ebb.v1.IndexList
-	(*BreakList)(nil),             // 146: ebb.v1.BreakList
-	(*ErasureList)(nil),           // 147: ebb.v1.ErasureList
-	(*Clocks)(nil),                // 148: ebb.v1.Clocks
-	(*ClockReading)(nil),          // 149: ebb.v1.ClockReading
-	(*BackupJobs)(nil),            // 150: ebb.v1.BackupJobs
-	(*BackupFile)(nil),            // 151: ebb.v1.BackupFile
-	(*BackupInspection)(nil),      // 152: ebb.v1.BackupInspection
-	(*RestoreProgress)(nil),       // 153: ebb.v1.RestoreProgress
-	(*FoundBackup)(nil),           // 154: ebb.v1.FoundBackup
-	(*BackupRows)(nil),            // 155: ebb.v1.BackupRows
-	(*LiveRestore)(nil),           // 156: ebb.v1.LiveRestore
-	(*BackupParts)(nil),           // 157: ebb.v1.BackupParts
-	(*BackupFindings)(nil),        // 158: ebb.v1.BackupFindings
-	(*Recoveries)(nil),            // 159: ebb.v1.Recoveries
-	(*RecoveryStepResult)(nil),    // 160: ebb.v1.RecoveryStepResult
-	(*Written)(nil),               // 161: ebb.v1.Written
+	(*WriteRates)(nil),            // 120: ebb.v1.WriteRates
+	(*HelloResult)(nil),           // 121: ebb.v1.HelloResult
+	(*LookupResult)(nil),          // 122: ebb.v1.LookupResult
+	(*Policy)(nil),                // 123: ebb.v1.Policy
+	(*Pin)(nil),                   // 124: ebb.v1.Pin
+	(*Status)(nil),                // 125: ebb.v1.Status
+	(*NodeStatus)(nil),            // 126: ebb.v1.NodeStatus
+	(*RangeList)(nil),             // 127: ebb.v1.RangeList
+	(*JoinResult)(nil),            // 128: ebb.v1.JoinResult
+	(*ReportResult)(nil),          // 129: ebb.v1.ReportResult
+	(*ControlResult)(nil),         // 130: ebb.v1.ControlResult
+	(*Job)(nil),                   // 131: ebb.v1.Job
+	(*JobList)(nil),               // 132: ebb.v1.JobList
+	(*PreviewResult)(nil),         // 133: ebb.v1.PreviewResult
+	(*StoredTransactionList)(nil), // 134: ebb.v1.StoredTransactionList
+	(*LeftKeys)(nil),              // 135: ebb.v1.LeftKeys
+	(*SavedPreview)(nil),          // 136: ebb.v1.SavedPreview
+	(*SliceCount)(nil),            // 137: ebb.v1.SliceCount
+	(*CacheResult)(nil),           // 138: ebb.v1.CacheResult
+	(*StoredDraft)(nil),           // 139: ebb.v1.StoredDraft
+	(*FixResult)(nil),             // 140: ebb.v1.FixResult
+	(*UserList)(nil),              // 141: ebb.v1.UserList
+	(*User)(nil),                  // 142: ebb.v1.User
+	(*FreezeList)(nil),            // 143: ebb.v1.FreezeList
+	(*FeedList)(nil),              // 144: ebb.v1.FeedList
+	(*CheckList)(nil),             // 145: ebb.v1.CheckList
+	(*IndexList)(nil),             // 146: ebb.v1.IndexList
+	(*BreakList)(nil),             // 147: ebb.v1.BreakList
+	(*ErasureList)(nil),           // 148: ebb.v1.ErasureList
+	(*Clocks)(nil),                // 149: ebb.v1.Clocks
+	(*ClockReading)(nil),          // 150: ebb.v1.ClockReading
+	(*BackupJobs)(nil),            // 151: ebb.v1.BackupJobs
+	(*BackupFile)(nil),            // 152: ebb.v1.BackupFile
+	(*BackupInspection)(nil),      // 153: ebb.v1.BackupInspection
+	(*RestoreProgress)(nil),       // 154: ebb.v1.RestoreProgress
+	(*FoundBackup)(nil),           // 155: ebb.v1.FoundBackup
+	(*BackupRows)(nil),            // 156: ebb.v1.BackupRows
+	(*LiveRestore)(nil),           // 157: ebb.v1.LiveRestore
+	(*BackupParts)(nil),           // 158: ebb.v1.BackupParts
+	(*BackupFindings)(nil),        // 159: ebb.v1.BackupFindings
+	(*Recoveries)(nil),            // 160: ebb.v1.Recoveries
+	(*RecoveryStepResult)(nil),    // 161: ebb.v1.RecoveryStepResult
+	(*Written)(nil),               // 162: ebb.v1.Written
 }
 var file_service_proto_depIdxs = []int32{
 	0,   // 0: ebb.v1.Request.call:type_name -> ebb.v1.Call
@@ -3917,58 +3936,59 @@ var file_service_proto_depIdxs = []int32{
 	118, // 114: ebb.v1.Response.commit:type_name -> ebb.v1.CommitResult
 	119, // 115: ebb.v1.Response.outcome:type_name -> ebb.v1.Outcome
 	3,   // 116: ebb.v1.Response.wide:type_name -> ebb.v1.WideResult
-	120, // 117: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
-	121, // 118: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
-	122, // 119: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
-	123, // 120: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
-	124, // 121: ebb.v1.Response.status:type_name -> ebb.v1.Status
-	125, // 122: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
-	126, // 123: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
-	127, // 124: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
-	128, // 125: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
-	129, // 126: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
-	130, // 127: ebb.v1.Response.job:type_name -> ebb.v1.Job
-	131, // 128: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
-	132, // 129: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
-	133, // 130: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
-	134, // 131: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
-	135, // 132: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
-	136, // 133: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
-	137, // 134: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
-	138, // 135: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
-	139, // 136: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
-	140, // 137: ebb.v1.Response.users:type_name -> ebb.v1.UserList
-	141, // 138: ebb.v1.Response.user:type_name -> ebb.v1.User
-	142, // 139: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
-	143, // 140: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
-	144, // 141: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
-	145, // 142: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
-	146, // 143: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
-	147, // 144: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
-	105, // 145: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
-	148, // 146: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
-	149, // 147: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
-	150, // 148: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
-	151, // 149: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
-	152, // 150: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
-	153, // 151: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
-	154, // 152: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
-	155, // 153: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
-	156, // 154: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
-	157, // 155: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
-	158, // 156: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
-	159, // 157: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
-	160, // 158: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
-	161, // 159: ebb.v1.Response.written:type_name -> ebb.v1.Written
-	7,   // 160: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
-	116, // 161: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
-	113, // 162: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
-	2,   // 163: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
-	164, // [164:164] is the sub-list for method output_type
-	164, // [164:164] is the sub-list for method input_type
-	164, // [164:164] is the sub-list for extension type_name
-	164, // [164:164] is the sub-list for extension extendee
-	0,   // [0:164] is the sub-list for field type_name
+	120, // 117: ebb.v1.Response.write_rates:type_name -> ebb.v1.WriteRates
+	121, // 118: ebb.v1.Response.hello:type_name -> ebb.v1.HelloResult
+	122, // 119: ebb.v1.Response.lookup:type_name -> ebb.v1.LookupResult
+	123, // 120: ebb.v1.Response.policy:type_name -> ebb.v1.Policy
+	124, // 121: ebb.v1.Response.pin:type_name -> ebb.v1.Pin
+	125, // 122: ebb.v1.Response.status:type_name -> ebb.v1.Status
+	126, // 123: ebb.v1.Response.node_status:type_name -> ebb.v1.NodeStatus
+	127, // 124: ebb.v1.Response.ranges:type_name -> ebb.v1.RangeList
+	128, // 125: ebb.v1.Response.join:type_name -> ebb.v1.JoinResult
+	129, // 126: ebb.v1.Response.report:type_name -> ebb.v1.ReportResult
+	130, // 127: ebb.v1.Response.control:type_name -> ebb.v1.ControlResult
+	131, // 128: ebb.v1.Response.job:type_name -> ebb.v1.Job
+	132, // 129: ebb.v1.Response.jobs:type_name -> ebb.v1.JobList
+	133, // 130: ebb.v1.Response.preview:type_name -> ebb.v1.PreviewResult
+	134, // 131: ebb.v1.Response.transaction_list:type_name -> ebb.v1.StoredTransactionList
+	135, // 132: ebb.v1.Response.left_keys:type_name -> ebb.v1.LeftKeys
+	136, // 133: ebb.v1.Response.saved_preview:type_name -> ebb.v1.SavedPreview
+	137, // 134: ebb.v1.Response.slice_count:type_name -> ebb.v1.SliceCount
+	138, // 135: ebb.v1.Response.cache_result:type_name -> ebb.v1.CacheResult
+	139, // 136: ebb.v1.Response.draft:type_name -> ebb.v1.StoredDraft
+	140, // 137: ebb.v1.Response.fix_result:type_name -> ebb.v1.FixResult
+	141, // 138: ebb.v1.Response.users:type_name -> ebb.v1.UserList
+	142, // 139: ebb.v1.Response.user:type_name -> ebb.v1.User
+	143, // 140: ebb.v1.Response.freezes:type_name -> ebb.v1.FreezeList
+	144, // 141: ebb.v1.Response.feeds:type_name -> ebb.v1.FeedList
+	145, // 142: ebb.v1.Response.checks:type_name -> ebb.v1.CheckList
+	146, // 143: ebb.v1.Response.indexes:type_name -> ebb.v1.IndexList
+	147, // 144: ebb.v1.Response.breaks:type_name -> ebb.v1.BreakList
+	148, // 145: ebb.v1.Response.erasures:type_name -> ebb.v1.ErasureList
+	105, // 146: ebb.v1.Response.audit_entries:type_name -> ebb.v1.AuditEntries
+	149, // 147: ebb.v1.Response.clocks:type_name -> ebb.v1.Clocks
+	150, // 148: ebb.v1.Response.clock_reading:type_name -> ebb.v1.ClockReading
+	151, // 149: ebb.v1.Response.backup_jobs:type_name -> ebb.v1.BackupJobs
+	152, // 150: ebb.v1.Response.backup_file:type_name -> ebb.v1.BackupFile
+	153, // 151: ebb.v1.Response.backup_inspection:type_name -> ebb.v1.BackupInspection
+	154, // 152: ebb.v1.Response.restore_progress:type_name -> ebb.v1.RestoreProgress
+	155, // 153: ebb.v1.Response.found_backup:type_name -> ebb.v1.FoundBackup
+	156, // 154: ebb.v1.Response.backup_rows:type_name -> ebb.v1.BackupRows
+	157, // 155: ebb.v1.Response.live_restore:type_name -> ebb.v1.LiveRestore
+	158, // 156: ebb.v1.Response.backup_parts:type_name -> ebb.v1.BackupParts
+	159, // 157: ebb.v1.Response.backup_findings:type_name -> ebb.v1.BackupFindings
+	160, // 158: ebb.v1.Response.recoveries:type_name -> ebb.v1.Recoveries
+	161, // 159: ebb.v1.Response.recovery_step:type_name -> ebb.v1.RecoveryStepResult
+	162, // 160: ebb.v1.Response.written:type_name -> ebb.v1.Written
+	7,   // 161: ebb.v1.WideResult.parts:type_name -> ebb.v1.WideResult.Part
+	116, // 162: ebb.v1.WideResult.sum:type_name -> ebb.v1.PageResult
+	113, // 163: ebb.v1.WideResult.Part.bounds:type_name -> ebb.v1.Span
+	2,   // 164: ebb.v1.WideResult.Part.response:type_name -> ebb.v1.Response
+	165, // [165:165] is the sub-list for method output_type
+	165, // [165:165] is the sub-list for method input_type
+	165, // [165:165] is the sub-list for extension type_name
+	165, // [165:165] is the sub-list for extension extendee
+	0,   // [0:165] is the sub-list for field type_name
 }
 
 func init() { file_service_proto_init() }
@@ -4119,6 +4139,7 @@ func file_service_proto_init() {
 		(*Response_Commit)(nil),
 		(*Response_Outcome)(nil),
 		(*Response_Wide)(nil),
+		(*Response_WriteRates)(nil),
 		(*Response_TakenBack)(nil),
 		(*Response_Applied)(nil),
 		(*Response_Hello)(nil),

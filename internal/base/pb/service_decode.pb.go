@@ -901,6 +901,13 @@ func (m *Response) decode(data []byte, borrow bool) error {
 				m.Result = v
 			}
 			d.check(orNew(&v.Wide).decode(d.delimited(), borrow))
+		case 4000:
+			v, ok := m.Result.(*Response_WriteRates)
+			if !ok {
+				v = new(Response_WriteRates)
+				m.Result = v
+			}
+			d.check(orNew(&v.WriteRates).decode(d.delimited(), borrow))
 		case 180:
 			m.Result = &Response_TakenBack{d.varint() != 0}
 		case 220:

@@ -1134,6 +1134,15 @@ func (m *Response_Wide) CloneVT() isResponse_Result {
 	return r
 }
 
+func (m *Response_WriteRates) CloneVT() isResponse_Result {
+	if m == nil {
+		return (*Response_WriteRates)(nil)
+	}
+	r := new(Response_WriteRates)
+	r.WriteRates = m.WriteRates.CloneVT()
+	return r
+}
+
 func (m *Response_TakenBack) CloneVT() isResponse_Result {
 	if m == nil {
 		return (*Response_TakenBack)(nil)
@@ -5415,6 +5424,29 @@ func (m *Response_Indexes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_WriteRates) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_WriteRates) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.WriteRates != nil {
+		size, err := m.WriteRates.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *WideResult_Part) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7750,6 +7782,18 @@ func (m *Response_Indexes) SizeVT() (n int) {
 	_ = l
 	if m.Indexes != nil {
 		l = m.Indexes.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_WriteRates) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.WriteRates != nil {
+		l = m.WriteRates.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n

@@ -73,17 +73,18 @@ type coordinator struct {
 	setbacks int
 	timeouts int // the attempts that ran out of time to fence
 	lateArms int // the times that ranges missed a sweep of them all, and then said that they could be fenced
-	// overruns counts the attempts in which too many transactions changed sides inside the fence. Each doubles how many
-	// may in the next, or traffic that always changes that many would keep the job from ever committing.
-	overruns int
 	// quick is the time of a round of reading after which the fence may follow.
 	quick time.Duration
-	// needed is the patience that the pace of an earlier attempt, or of the plan, calls for.
+	// needed is the patience that the pace of an earlier attempt, or of the rounds, calls for.
 	needed time.Duration
+	pacing pacing
+	// slowing is set from an attempt's first round.
+	slowing *slowing
 }
 
 func (c *coordinator) run() {
 	defer c.dropPlan()
+	defer c.awaitSlowing()
 	if !c.persist(c.loadSpans) {
 		return
 	}
@@ -102,6 +103,7 @@ func (c *coordinator) run() {
 			if c.prepare() {
 				c.attempt()
 			}
+			c.endSlowing()
 		default: // the record says FENCING, though no attempt is under way here
 			c.withdraw(c.job.Attempt, "the attempt was interrupted")
 		}
@@ -149,9 +151,6 @@ func (c *coordinator) attempt() {
 		return
 	}
 	defer func() { c.division = nil }()
-	if c.plan != nil {
-		c.needed = max(c.needed, min(repair.Worth(c.plan)/worthShare, maxStretch*basePatience))
-	}
 	attempt := c.job.Attempt
 	since := c.cfg.Clock.Now()
 	if !c.advance(attempt, pb.Job_ARMING, func(_ *meta.Tx, job *pb.Job) error {
@@ -197,6 +196,7 @@ func (c *coordinator) attempt() {
 	})
 	if c.steps.Lap("commit"); committed {
 		c.decided = &pb.Resolve{Id: pb.FenceID(c.job.Id, attempt), Outcome: outcome(c.job, attempt)}
+		c.endSlowing()
 		log := c.log.With("plans_bytes", c.plans.Used())
 		c.dropPlan()
 		if c.fix != nil {
@@ -303,6 +303,7 @@ func (c *coordinator) finish() {
 
 // setback records what the job waits for and pauses, or fails the job if waiting cannot help.
 func (c *coordinator) setback(t trouble) {
+	c.endSlowing()
 	c.edit(func(job *pb.Job) {
 		if job.Detail != t.detail() {
 			c.noteSetback(job, t.detail())

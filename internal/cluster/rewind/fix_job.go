@@ -69,7 +69,7 @@ func (c *coordinator) stageFix(ctx context.Context) error {
 		err, f.expired = errPlanExpired, f.expired+1
 	}
 	if err == nil {
-		err = c.untilQuick(ctx, func() error { return f.staging.Advance(ctx, c.cfg.Clock.Stamp(), f.staging.Watched, false) })
+		err = c.converge(ctx, following{spans: f.staging.Watched, round: func() error { return f.staging.Advance(ctx, c.cfg.Clock.Stamp(), f.staging.Watched, false) }})
 	}
 	c.steps.Lap("follow")
 	return c.voiding(err)
@@ -124,7 +124,7 @@ func (c *coordinator) decideFix(fenced []repair.Reading, commit int64) error {
 	if err == nil {
 		return nil
 	} else if ctx.Err() != nil {
-		c.timeouts++
+		c.readLate()
 	}
 	return pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
 }

@@ -2,7 +2,6 @@ package rewind
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -22,10 +21,7 @@ import (
 //
 // A reading that is late costs only the attempt. It goes on once the fences are lifted: see repair.Plan.Resume.
 
-var (
-	errTooManyChanged = pb.Errorf(pb.Code_CONFLICT, "a late write changed the fate of too many transactions to tell the ranges inside the fence")
-	errReadLate       = pb.Errorf(pb.Code_UNAVAILABLE, "the ranges were not all read in time inside the fence")
-)
+var errReadLate = pb.Errorf(pb.Code_UNAVAILABLE, "the ranges were not all read in time inside the fence")
 
 // lastRound is that of one attempt. Until reading has been awaited, the plan and the verdict are that task's.
 type lastRound struct {
@@ -61,7 +57,7 @@ func (l *lastRound) start(read func(context.Context)) {
 // await reports whether the latest reading has ended in time.
 func (l *lastRound) await() bool {
 	if l.ended != nil && !l.ended.Wait(l.ctx, max(l.due-l.rt.Mono(), 0)) {
-		l.timeouts++
+		l.readLate()
 		return false
 	}
 	l.reading.Wait()
@@ -75,11 +71,8 @@ func (l *lastRound) read(ctx context.Context, fenced []repair.Reading) {
 		return
 	}
 	err := l.plan.Finish(ctx, fenced)
-	if l.steps.Lap("read"); err == nil && l.plan.Unsolved()>>l.overruns > l.plans.MaxUntold {
-		l.verdict = errTooManyChanged
-	} else {
-		l.verdict = l.solve(ctx, err)
-	}
+	l.steps.Lap("read")
+	l.verdict = l.solve(ctx, err)
 }
 
 // decide follows the last sweep of the fence, and returns nil if the attempt may commit at its timestamp.
@@ -108,16 +101,13 @@ func (l *lastRound) decide(r *fencing) error {
 	}
 	err := l.verdict
 	switch {
-	case errors.Is(err, errTooManyChanged), err == nil && l.plan.Untold()>>l.overruns > l.plans.MaxUntold:
-		l.overruns++
-		return errTooManyChanged
 	case err == nil:
 		err = l.plan.Stage(ctx, l.staged)
 	case (trouble{err: err}).final():
 		err = pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
 	}
 	if err != nil && l.rt.Remaining(ctx) <= lastMoment {
-		l.timeouts++
+		l.readLate()
 	}
 	return err
 }

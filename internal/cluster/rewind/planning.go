@@ -14,22 +14,15 @@ import (
 )
 
 // A selective rewind must obey its rule as of its commit, and traffic goes on while it is planned. So its coordinator
-// reads what has been written, tells the ranges the exceptions, and does so again until a round is short. Inside the
+// reads what has been written, tells the ranges the exceptions, and does so again until the rest is little (converge.go). Inside the
 // fence it reads a last time, and that round has only what was written during the one before. The ranges have every
 // exception before the decision, so they need only its timestamp, even if the meta range is lost.
 //
 //	read everything ─┬─ read what is new ─┬─ … ── fence ── read ── stage ── decide ── resolve
 //	                 └─ stage ────────────┘       └────── traffic in the spans waits ───────┘
 
-const (
-	// The fence follows a round that is this quick, or that is not twice as quick as the one before. Traffic waits for about one more.
-	quickRound = 40 * time.Millisecond
-	// A round with nothing to read still asks the ranges several times. So where the network is slow, one is also
-	// quick if it takes no longer than sweepsInRound sweeps of arming, and at most slowestQuickRound.
-	sweepsInRound, slowestQuickRound = 6, time.Second
-	// stagedLife is how long an attempt has from its first piece to its fence.
-	stagedLife = 5 * time.Minute
-)
+// stagedLife is how long an attempt has from its first piece to its fence.
+const stagedLife = 5 * time.Minute
 
 var errMending = pb.Errorf(pb.Code_CONFLICT, "waiting for every node to be up with this build, and to mend the span deletes that the last one mislaid")
 
@@ -149,13 +142,11 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 	}
 	solved = solved && c.plan.At() != 0 && c.plan.Refusal(c.job.MaxDiscards) == nil // by a preview
 	listed := c.job.Rule.GetFilter().GetList() != nil                               // such a plan cannot be staged while it is advanced
-	var told uint64                                                                 // in the latest round
 	round := func() (err error) {
 		var unstaged error
 		staging := sched.NewGroup(c.rt)
-		if followed, told = solved && !listed, 0; followed {
+		if followed = solved && !listed; followed {
 			c.beginStaging(attempt)
-			told = c.plan.Untold()
 			stage := c.plan.PrepareStage(c.staged)
 			staging.Go(func() { unstaged = stage(ctx) })
 		}
@@ -167,20 +158,14 @@ func (c *coordinator) catchUp(ctx context.Context, attempt uint64) error {
 		c.steps.Lap("stage")
 		return cmp.Or(err, unstaged)
 	}
-	// All that is written during a long staging would be left to the fence. So more rounds follow one, though not for ever.
-	const mostTimes = 4
-	for n := 1; ; n++ {
-		err := c.untilQuick(ctx, round)
-		if err == nil && (!followed || c.plan.Untold() > c.plans.MaxUntold/4) {
-			c.beginStaging(attempt)
-			told = max(told, c.plan.Untold())
-			err = c.plan.Stage(ctx, c.staged)
-			c.steps.Lap("stage")
+	return c.converge(ctx, following{spans: c.spans, round: round, beforeFence: func() error {
+		if followed && c.plan.Untold() <= c.plans.MaxUntold/4 {
+			return nil
 		}
-		if err != nil || told <= c.plans.MaxUntold || n == mostTimes {
-			return err
-		}
-	}
+		c.beginStaging(attempt)
+		defer c.steps.Lap("stage")
+		return c.plan.Stage(ctx, c.staged)
+	}})
 }
 
 // follow brings the plan up to the present, and returns any refusal.
@@ -212,26 +197,6 @@ func (c *coordinator) beginStaging(attempt uint64) {
 		c.plan.Restart()
 		c.plan.Begin = c.countRound
 		c.staged = &pb.Stage{Job: c.job.Id, Attempt: attempt, Expires: c.cfg.Clock.Now() + stagedLife.Microseconds()}
-	}
-}
-
-// untilQuick repeats a round that reads what has been written since the one before, until the fence may follow.
-func (c *coordinator) untilQuick(ctx context.Context, round func() error) error {
-	for last, id := sched.Forever, c.job.Id; ; {
-		var behind error
-		began, asking := c.rt.Mono(), sched.NewGroup(c.rt)
-		if c.job.Rule.Selective() {
-			asking.Go(func() { behind = c.checkPriority(ctx, id) })
-		}
-		err := round()
-		if asking.Wait(); err != nil || behind != nil || !c.arming.await() {
-			return cmp.Or(err, behind)
-		}
-		took := c.rt.Mono() - began
-		if took < c.quick || took > last/2 {
-			return nil
-		}
-		last = took
 	}
 }
 

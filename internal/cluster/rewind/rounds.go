@@ -22,9 +22,6 @@ const (
 	// A round that ends with route.ManyRanges unanswered was too short for the nodes, however sound each range. The next
 	// attempt then has four times the time that it would have needed, but at most mostPerRange for each range.
 	mostPerRange = 5 * time.Millisecond
-	// A plan that took long to make has much to read and to stage again after each attempt, and traffic has waited for that one too.
-	// So its patience starts at this share of that time.
-	worthShare = 50
 	// decisionTime is how much longer than its round a fence lasts before its range may abort the attempt.
 	decisionTime = 500 * time.Millisecond
 	// lookupTimeout bounds finding the ranges.
@@ -50,6 +47,12 @@ func (c *coordinator) ranOut(r *round) {
 		c.needed = min(4*perRange, mostPerRange) * time.Duration(c.ranges)
 	}
 	c.timeouts++
+}
+
+// readLate notes that an attempt's time has ended in its last round. The next has more time, and less to read.
+func (c *coordinator) readLate() {
+	c.timeouts++
+	c.pacing.noteLate()
 }
 
 // trouble is why a round did not reach every range.

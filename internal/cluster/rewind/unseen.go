@@ -31,7 +31,7 @@ func (c *coordinator) checkUnseen(ctx context.Context) error {
 		return c.countUnseen(ctx)
 	}
 	// This count goes from key to key, so it must leave few for the one inside the fence.
-	return c.untilQuick(ctx, func() error { return c.countUnseen(ctx) })
+	return c.converge(ctx, following{spans: c.spans, round: func() error { return c.countUnseen(ctx) }})
 }
 
 func (c *coordinator) countUnseen(ctx context.Context) error {
@@ -62,7 +62,7 @@ func (c *coordinator) checkFenced(fenced []repair.Reading) error {
 		return nil
 	}
 	if ctx.Err() != nil {
-		c.timeouts++
+		c.readLate()
 	}
 	return pb.Errorf(pb.Code_CONFLICT, "inside the fence: %v", err)
 }

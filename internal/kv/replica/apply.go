@@ -129,6 +129,7 @@ func (r *Replica) applyResolve(res *pb.Resolve) {
 	}
 	for _, s := range intentOf(l).writeSets(l.Lock, res.Outcome) {
 		r.write(s)
+		r.slowing.noteLocked(s.writes, r.now())
 	}
 	r.leaveReceipts(l, res.Outcome)
 }

@@ -11,13 +11,15 @@ func init() { onAnyLeader[pb.Request_CancelTxn]((*Replica).cancelTxn) }
 // shorter timeout would not.
 func (r *Replica) cancelTxn(q *Request, _ int64) (answered bool) {
 	c := q.GetCancelTxn()
-	r.conflicts.Unblock(func(w *concurrency.Guard) bool {
+	cancel := func(w *concurrency.Guard) bool {
 		t := w.GetTxn()
 		chosen := t != nil && t.Client == c.GetClient() && t.Sequence == c.GetSequence() && t.User == q.User
 		if chosen {
 			w.Deadline = min(w.Deadline, r.now())
 		}
 		return chosen
-	})
+	}
+	r.conflicts.Unblock(cancel)
+	r.slowing.eachWaiting(func(w *Request) { cancel(&w.Guard) })
 	return q.reply(&pb.Response{})
 }

@@ -20,7 +20,14 @@ func onChange[Op any](h handler)    { kinds.Set[Op](&changeHandlers, h) }
 func init() {
 	onAnyLeader[pb.Request_Get]((*Replica).serveGet)
 	onAnyLeader[pb.Request_Page]((*Replica).readCurrent)
-	onAnyLeader[pb.Request_Probe](func(r *Replica, q *Request, safe int64) bool { return r.probe(q, q.GetProbe(), safe) })
+	onAnyLeader[pb.Request_Probe](func(r *Replica, q *Request, safe int64) bool {
+		p := q.GetProbe()
+		if p.Limit == nil {
+			return r.probe(q, p, safe)
+		}
+		q.Unmark() // the answer is only a hint, so it needs no echo
+		return q.reply(r.slowing.set(r, p.Spans, p.Limit))
+	})
 	onAnyLeader[pb.Request_Release](func(r *Replica, q *Request, _ int64) bool { return r.release(q, q.GetRelease()) })
 	onAnyLeader[pb.Request_Forget](func(r *Replica, q *Request, _ int64) bool {
 		q.Unmark() // the answer says nothing, so it needs no echo

@@ -61,6 +61,7 @@ type Replica struct {
 
 	deletions deletions
 	load      load
+	slowing   slowing
 }
 
 // leadership is what a leader keeps in memory for one term.
@@ -243,6 +244,7 @@ func (r *Replica) Tick() (awake bool) {
 	awake = r.group.Tick(r.Closing.tracker.CoveredIn(r.group.Term()))
 	r.noticeTerm()
 	r.retryWaiters()
+	awake = r.slowing.release(r) || awake
 	if r.lead != nil {
 		watching, swept := r.txns.Sweep()
 		if swept {
@@ -264,6 +266,7 @@ func (r *Replica) noticeTerm() {
 		r.txns.EndTerm()
 		lead.abandon(r.NotLeader())
 		r.order.EndTerm()
+		r.slowing.release(r)
 		r.env.Host.Republish(r)
 	}
 	if leading && r.lead == nil {
