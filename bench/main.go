@@ -53,7 +53,7 @@ func main() {
 	flag.StringVar(&o.cores, "cores", "", "six cores for the nodes, such as 0-5 (default: the first six); the generator gets the rest")
 	flag.IntVar(&o.runs, "runs", 3, "runs of each system")
 	flag.IntVar(&o.turns, "turns", 0, "keep every system's cluster up, and have each take so many turns of -step under a steady point; for small gains")
-	flag.StringVar(&o.nodeMemory, "memory", "", "each node's `memory` in a point's cluster, such as 512MiB")
+	flag.StringVar(&o.nodeMemory, "memory", "", "each node's `memory` in a point's cluster and in undo, such as 512MiB")
 	flag.Float64Var(&o.scale, "scale", 1, "multiplies the amount of data; below 1 only to try things out")
 	flag.Float64Var(&o.from, "from", 5000, "the first `rate` of each ladder; one near the peak saves time")
 	flag.DurationVar(&o.step, "step", 3*time.Second, "how long each rate is measured")

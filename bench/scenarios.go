@@ -47,6 +47,7 @@ var scenarios = []scenario{
 	{"ascending", "only writes, on ascending keys", (*trial).ascending, false, false},
 	{"stacked", "a scan through ten unsettled rewinds", (*trial).stacked, false, true},
 	{"aftermath", "what a rewind costs traffic, readers and the disk", (*trial).aftermath, false, true},
+	{"undo", "undo a rewind of 3 million rows, beside 30,000 scattered puts a second", (*trial).undo, false, true},
 	{"cold", "damage that is old, and in no cache", (*trial).cold, false, true},
 	{"values", "values of 16 bytes, 16 KiB and 1 MiB", (*trial).values, false, true},
 	{"disk", "disk bytes for each retained version", (*trial).disk, false, true},
