@@ -223,6 +223,13 @@ func (s *summary) decode(key, value []byte) bool {
 	return !in.Malformed
 }
 
+// weight returns how many changes of usual keys take as much memory as the chunk's, and as much time to decode.
+func (s *summary) weight() int {
+	const usualKey, bytesPerChange = 64, 8
+	unshared := (len(s.firstKey)+len(s.lastKey))/2 - sharedBytes(s.firstKey, s.lastKey)
+	return s.count * (1 + max(unshared-usualKey, 0)/bytesPerChange)
+}
+
 // bodyReader steps through the changes of a chunk's body, and through its facts unless those are nil.
 // A step writes no pointer, which would cost the garbage collector's barrier.
 type bodyReader struct {

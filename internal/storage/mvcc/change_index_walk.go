@@ -126,7 +126,7 @@ type listing struct {
 	chunks []listedChunk
 	// recent has the tail's changes that are selected.
 	recent []change
-	// selected is about how many changes are, and size how many must be decoded to find them.
+	// selected is about how many changes are, and size the weight of those that must be decoded to find them.
 	selected, size int
 	// passed is how many changes all the chunks of its time have, and hull what it was made for.
 	passed int
@@ -166,7 +166,7 @@ func (r *Reader) list(s Selection, hull *pb.Span, mostSelected, mostSize int) (*
 		for i := 0; i < len(sum.runs) && (s.Filter != nil || s.Conditional); i++ {
 			chunk.writers = append(chunk.writers, s.matches(&sum.runs[i]))
 		}
-		l.chunks, l.selected, l.size = append(l.chunks, chunk), l.selected+selected, l.size+sum.count
+		l.chunks, l.selected, l.size = append(l.chunks, chunk), l.selected+selected, l.size+sum.weight()
 		r.stepsLeft -= sum.count / changesPerStep
 		return fits()
 	})

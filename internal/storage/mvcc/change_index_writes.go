@@ -45,13 +45,15 @@ type writesListing struct {
 	writers      map[chain.Writer]*chain.Writer
 	// timed says that only the writes of some timestamps are wanted.
 	timed bool
+	// weight is size as summary.weight counts it.
+	weight int
 }
 
 // errNoFacts is for a chunk that was sealed by release 0.3.0 or before, or has a version with several links.
 var errNoFacts = errors.New("the chunk has no facts")
 
 // listWrites lists the chunks of (after, upTo], or with onlyWanted those in which a selection may have a write.
-// It returns nil if they have more than mostSize changes.
+// It returns nil if they weigh more than mostSize changes.
 func (r *Reader) listWrites(spans []*pb.Span, after, upTo int64, wanted Selection, onlyWanted bool, mostSize int) (*writesListing, error) {
 	l, c, hull := &writesListing{writers: map[chain.Writer]*chain.Writer{}, timed: wanted.Times != nil}, chunks{reader: r}, keys.Hull(spans)
 	add := func(s *summary) *writesChunk {
@@ -72,14 +74,15 @@ func (r *Reader) listWrites(spans []*pb.Span, after, upTo int64, wanted Selectio
 		for i := range s.runs {
 			chunk.writers = append(chunk.writers, l.writerOf(&s.runs[i], &wanted))
 		}
+		l.weight += s.weight()
 		l.chunks, l.size, l.wanted = append(l.chunks, chunk), l.size+s.count, l.wanted+selected
 		return &l.chunks[len(l.chunks)-1]
 	}
 	err := c.each(hull, after, upTo, func(s *summary) bool {
 		add(s)
-		return l.size <= mostSize
+		return l.weight <= mostSize
 	})
-	if err != nil || l.size > mostSize {
+	if err != nil || l.weight > mostSize {
 		return nil, err
 	}
 	var recent []change

@@ -37,6 +37,10 @@ type Walk struct {
 	OnlyWindow bool
 	// Chains says that the visits want each key's Chain from After as of UpTo, and little else.
 	Chains bool
+	// ChainsAfter, unless it is 0, says the same of the chains from an earlier time. Chains and Only must not be set.
+	ChainsAfter int64
+	// FewBases says that most visits will call ForgoBase.
+	FewBases bool
 	// onlyChains ends the pass at once, unless those come from the index. pass, if set, is the one that the walk is a step of.
 	onlyChains bool
 	pass       *SettlePass
@@ -146,7 +150,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	switch {
 	case w.listed != nil:
 		c.changed, c.point = newChangedKeys(c.yield).only(w.listed), true
-	case c.beginChains():
+	case c.beginLaterChains(), c.beginChains():
 	case w.onlyChains:
 		c.resume = []byte{}
 	case w.inSteps && c.resumePass():

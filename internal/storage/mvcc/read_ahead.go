@@ -58,7 +58,7 @@ func (c *Cursor) readAhead() {
 	slow, most := e.slowReads.Load(), aheadKeys
 	switch {
 	case a.keys == 0:
-		most = aheadWidth
+		most, slow = aheadWidth, slow && (c.chains == nil || !c.walk.FewBases)
 	case c.chains != nil && reads-a.reads < a.keys/2: // for most keys the index is enough, or the block of the one before
 		slow = false
 	case !a.warm:

@@ -13,7 +13,7 @@ import (
 func audit(r *mvcc.Reader, request *pb.Page) error {
 	request = request.CloneVT()
 	request.Limit = 0
-	if q := request.GetChains(); q != nil && (q.Since == 0 || q.Tally) && q.Skip == 0 && !q.OpenAdds {
+	if q := request.GetChains(); q != nil && (q.Since == 0 || q.Tally || q.Rule.GetUndoes() != 0 && len(q.Known) == 0) && q.Skip == 0 && !q.OpenAdds {
 		q.CensusLimit, q.MayCut = 0, false
 	} else if q := request.GetPlan(); !q.GetRule().Selective() || q.Writes != nil || len(q.Times) > 0 { // more keys than Times names do no harm
 		return nil

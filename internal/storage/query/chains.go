@@ -128,6 +128,10 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 				return err
 			}
 		}
+		// Every key written since may hold some of an undo's writes, and only its whole chain can tell.
+		if w.FewBases = q.Rule.GetUndoes() != 0 && c.sparesBases(); w.FewBases && q.Since > q.To && len(only) == 0 {
+			w.ChainsAfter = q.To
+		}
 		if c.takesNewRecords() {
 			return c.each(w, c.visitNewRecord)
 		}
@@ -253,7 +257,14 @@ func (c *chainsPage) sent() int {
 // read returns as much of the present key's chain as the planner needs, with roles.
 func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.Chain) {
 	q, at := c.query, c.request.At
-	switch c.skipKnown(cursor.Key()); {
+	c.skipKnown(cursor.Key())
+	spares := c.sparesBases()
+	if found := cursor.Peek(); spares && found != nil && len(found.Writes) <= c.LongChain {
+		if found.Assign(q.To, q.Rule); isBaseless(found) {
+			cursor.ForgoBase()
+		}
+	}
+	switch {
 	case q.Tally && q.Rule.GetDependents() == pb.Rule_UNDO && q.Rule.Suspects == nil:
 		writes = cursor.Since(max(q.To, q.Since), at, nil)
 	case q.Tally:
@@ -272,6 +283,9 @@ func (c *chainsPage) read(cursor *mvcc.Cursor) (form chain.Form, writes *chain.C
 	// A span delete that an undo brings back rests on every key in its span.
 	if writes.Assign(q.To, q.Rule); rewound && (writes.Concerns(q.Rule) || q.Rule.GetUndoes() != 0 && c.hasSpanDeletes()) {
 		return chain.Stale, nil
+	}
+	if spares && len(writes.Writes) <= c.LongChain && isBaseless(writes) { // so that the page is the same however it was read
+		writes.Base = chain.Value{From: writes.Base.From}
 	}
 	return form, c.hold(cursor, writes)
 }
