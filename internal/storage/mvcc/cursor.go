@@ -143,7 +143,7 @@ func (r *Reader) Each(w Walk, visit func(*Cursor) bool) (resume []byte, err erro
 	if c.init(it, r); w.OnlyWindow {
 		c.oldestTo = math.MaxInt64 // no marker is applied to what the filter has left
 	}
-	c.longestChain = r.longestChain
+	c.longestChain, c.room = r.longestChain, &r.valueRoom
 	if w.Live && r.view.Space == User {
 		c.finder = deadFinder{reverse: w.Reverse, least: r.deadIndex.least}
 	}

@@ -46,6 +46,8 @@ type Engine struct {
 	// slowReads says that the last walk to look was waiting for the disk. See readAhead.
 	slowReads atomic.Bool
 
+	// largeValues is the room that readers hold for those.
+	largeValues  atomic.Int64
 	pausedPasses pausedPasses
 
 	// ingesting is shared by ingestions, so that touch can keep them out.

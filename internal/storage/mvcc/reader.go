@@ -68,6 +68,7 @@ type Reader struct {
 	listed     *listing
 	sets       spanSets
 	settlePass *SettlePass
+	valueRoom  valueRoom
 }
 
 // bytesPerStep is how much of a value can be copied in the time of one step.
@@ -123,6 +124,7 @@ func (r *Reader) clone(lower, upper []byte) (*pebble.Iterator, error) {
 // Close releases the reader. It does not repeat an error that a read has returned.
 func (r *Reader) Close() error {
 	r.seen = nil // it keeps every later batch's keys in memory
+	defer r.valueRoom.release()
 	switch {
 	case r.sharedIterator != nil:
 		return r.engine.sharedIterators.leave(r.sharedIterator)

@@ -22,6 +22,8 @@ type stored struct {
 	decodedAt   int64
 	tags, users recentNames
 	seekKey     []byte
+	// room is set in a pass.
+	room *valueRoom
 	// work counts moves of the iterator; a seek counts for seekWork steps.
 	work  int
 	seeks int
@@ -91,6 +93,10 @@ func (s *stored) fail(err error) {
 func (s *stored) decode() bool {
 	if s.decodedAt == s.at {
 		return true
+	}
+	if err := s.room.admit(s.it); err != nil {
+		s.fail(err)
+		return false
 	}
 	value, err := s.it.ValueAndErr()
 	if err == nil && !s.decoded.decodeAmong(value, &s.tags, &s.users) {

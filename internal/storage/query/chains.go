@@ -37,6 +37,7 @@ type chainsPage struct {
 }
 
 func (p *page) chains(q *pb.ChainsQuery) error {
+	p.reader.BoundLargeValues()
 	if err := p.reader.Readable(q.To); err != nil {
 		if !q.Remains || !q.Tally || q.Rule.GetUndoes() != 0 {
 			return err

@@ -21,6 +21,7 @@ type planner struct {
 }
 
 func (p *page) plan(q *pb.PlanQuery) error {
+	p.reader.BoundLargeValues()
 	switch {
 	case q.GetRevival():
 		return p.revival(q)
