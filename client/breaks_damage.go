@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/text"
 )
 
@@ -225,16 +226,30 @@ func (cs Checks) otherRows(ctx context.Context, c Check, filter Filter, damage [
 	return slices.Sorted(maps.Keys(rows)), nil
 }
 
-// refuseNewBreaks fails if the revert of what a plan chooses would leave one of some rows failing, which does not fail now.
+// refuseNewBreaks fails if taking back what a plan chooses would leave one of some rows failing, which does not fail now.
+// The plan may go to a revert or to a rewind. One that keeps its dependents takes back nothing that the revert does not.
 func (cs Checks) refuseNewBreaks(ctx context.Context, c Check, plan RewindPlan, rows []string) error {
 	revert, err := cs.c.Fixes().prepare(ctx, FixPlan{
-		Spans: plan.Spans, To: plan.To, Filter: plan.Filter, Leave: plan.Leave, IgnoreAlwaysLeave: plan.IgnoreAlwaysLeave, Revert: new(Revert),
+		Spans: plan.Spans, To: plan.To, Filter: plan.Filter, Leave: plan.Leave, IgnoreAlwaysLeave: plan.IgnoreAlwaysLeave,
+		Revert: &Revert{Cut: plan.Dependents == CutTransactions},
 	}, cs.c.router.Hold)
 	if err != nil {
 		return err
 	}
 	defer revert.pin.Release()
-	view, err := cs.c.plans().view(ctx, revert.question(), "")
+	if err := cs.refuseBreaksAfter(ctx, c, revert.question(), rows); err != nil || plan.Dependents == KeepDependents {
+		return err
+	}
+	rewind, at, err := cs.c.plans().reopen(ctx, plan, revert.plan.At)
+	if err != nil {
+		return err
+	}
+	return cs.refuseBreaksAfter(ctx, c, rewind.question(at), rows)
+}
+
+// refuseBreaksAfter does that for one repair.
+func (cs Checks) refuseBreaksAfter(ctx context.Context, c Check, repair *pb.PreviewRewind, rows []string) error {
+	view, err := cs.c.plans().view(ctx, repair, "")
 	if err != nil {
 		return err
 	}

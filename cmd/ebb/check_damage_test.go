@@ -49,6 +49,17 @@ func TestRevertOfBreaksBreaksNoOtherRow(t *testing.T) {
 	s.run(`ebb scan --prefix i/ --where 'value.a == 4' --json`).has("key", "i/7 i/8 i/9")
 }
 
+// Each transaction also wrote elsewhere, so only a repair that cuts it would take it back. A revert that cuts leaves adds.
+func TestCutOfBreaksBreaksNoOtherRow(t *testing.T) {
+	t.Parallel()
+	s, _ := startWith(t, devcluster.Options{Nodes: 1})
+	s.run("ebb txn put i/1 1 put i/2 -1 put i/3 1 put i/4 -1; ebb check add funded --prefix i/ --require 'value >= 0'")
+	s.run("ebb txn --tag puts put i/1 -1 put i/2 1 put other 1; ebb txn --tag adds add i/3 -2 add i/4 2 put other 2")
+	s.awaitJudged("funded")
+	s.exits(1, "ebb fix --revert --prefix i/ --only-tag puts --breaks-of funded --dependents cut --yes").says("i/2", "would break that row")
+	s.exits(1, "ebb rewind --prefix i/ --only-tag adds --breaks-of funded --dependents cut --yes").says("i/4", "would break that row")
+}
+
 func TestRewindOfBreaksKeepsWhatIsMended(t *testing.T) {
 	t.Parallel()
 	s, _ := startWith(t, devcluster.Options{Nodes: 1})

@@ -143,7 +143,7 @@ func (a repairCommands) fixPlan(ctx context.Context, f *fixFlags, how planFlags,
 		}
 	}
 	choice, err := a.keysOf(&f.rewindFlags)
-	if err == nil {
+	if choice.Dependents = plan.Choice().Dependents; err == nil {
 		err = a.chooseWrites(ctx, &choice, &f.rewindFlags, how)
 	}
 	plan.Spans, plan.To, plan.Filter, plan.Leave, plan.IgnoreAlwaysLeave = choice.Spans, choice.To, choice.Filter, choice.Leave, choice.IgnoreAlwaysLeave

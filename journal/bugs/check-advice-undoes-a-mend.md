@@ -10,6 +10,8 @@
 
 **Not chosen.** Asking whether each row failed just before its transaction needs no preview. But it misses a row that passed both before and after, and that a later write has changed in another field, so that only the merged value fails.
 
-**Cost.** One more listing of the chosen transactions, and one more preview if they wrote other rows of the check. A rewind, or a revert of some fields, is judged as the whole revert would be. `--transactions-from` is the way past a refusal.
+The first fix previewed only a whole revert. Under `--dependents cut` and a narrow prefix, that left the transaction and saw no harm, while the repair took the mend back. A plan that cuts or discards is now judged both as a revert and as a rewind.
 
-**Test.** `TestRevertOfBreaksBreaksNoOtherRow`.
+**Cost.** One more listing of the chosen transactions, and one more preview if they wrote other rows of the check. A revert of some fields is judged as that of all would be. `--transactions-from` is the way past a refusal.
+
+**Tests.** `TestRevertOfBreaksBreaksNoOtherRow` and `TestCutOfBreaksBreaksNoOtherRow`.
