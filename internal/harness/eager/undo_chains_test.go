@@ -17,7 +17,7 @@ func TestNoChainOfUndosLeavesAPaymentWithoutItsInvoice(t *testing.T) {
 			{{Key: "invoice", Value: "50"}, {Op: Add, Key: "owed", Amount: 50}},
 			{{Key: "payment", Value: "50"}, {Op: Add, Key: "owed", Amount: -50}},
 		} {
-			if err := s.Commit(&Txn{At: int64(10 * (i + 1)), Writes: writes}); err != nil {
+			if err := s.Commit(&Txn{At: int64(10 * (i + 1)), Tag: "t", Writes: writes}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -28,7 +28,10 @@ func TestNoChainOfUndosLeavesAPaymentWithoutItsInvoice(t *testing.T) {
 				p = Plan{Undoes: s.jobs[r.IntN(n)]}
 				story = append(story, fmt.Sprintf("%d: undo %d", now, p.Undoes.At))
 			} else {
-				story = append(story, fmt.Sprintf("%d: to %d", now, p.To))
+				if p.To < 30 && r.IntN(3) == 0 {
+					p.Tags = []string{"t"}
+				}
+				story = append(story, fmt.Sprintf("%d: to %d %v", now, p.To, p.Tags))
 			}
 			if j, err := s.Rewind(p, now, "rewind"); err != nil {
 				t.Fatal(err)
