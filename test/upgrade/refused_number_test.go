@@ -6,12 +6,12 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-func TestNumberInARefusalOfRelease6OutlastsItsPurge(t *testing.T) {
+func TestUpgradeScrubsANumberThatRelease6LeftInARefusal(t *testing.T) {
 	const number = "918273645"
 	watchesProcesses(t)
 	root := devtest.BackupRoot(t)
@@ -47,9 +47,11 @@ func TestNumberInARefusalOfRelease6OutlastsItsPurge(t *testing.T) {
 	eventually(t, purged)
 	s.upgrade()
 	s.next.awaitHealth(newest)
-	var verdict error
-	if strings.Contains(s.next.run("rewinds", "--json"), number) {
-		verdict = errors.New("a record has the secret")
+	if record := s.next.run("rewinds", "--json"); strings.Contains(record, number) {
+		t.Errorf("a record has the secret: %s", record)
 	}
-	knownbug.Shows(t, "has the secret", errors.Join(verdict, findInFiles(s.DataDir(0), []byte(number))))
+	time.Sleep(90 * time.Second) // the meta range keeps the old record for a minute
+	for node := range nodes {
+		eventually(t, func() error { return findInFiles(s.DataDir(node), []byte(number)) })
+	}
 }

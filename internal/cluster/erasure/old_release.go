@@ -5,7 +5,7 @@ import (
 	"context"
 )
 
-// MendOld does what release 0.4.0 left undone of its erasures: it takes their values out of rewinds' expressions, and has each
+// MendOld does what earlier releases left undone of their erasures: it takes their values out of rewinds' records, and has each
 // destination note that it must have a list. It may be repeated.
 func (s Service) MendOld(ctx context.Context) error {
 	records, err := s.Meta.Snapshot(ctx)

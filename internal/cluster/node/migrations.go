@@ -44,7 +44,7 @@ var migrations = []migration{
 		ready:  func(m *member) bool { return m.clock.IsSet() },
 		run:    within(2*metaPatience, (*member).recordOldDoubt),
 	}, {
-		release: "0.4.0", what: "clearing erased values from rewinds' expressions, and noting the erasures at backup destinations",
+		release: "0.4.0 to 0.6.0", what: "clearing erased values from rewinds' records, and noting the erasures at backup destinations",
 		needed: func(m *member) bool {
 			k := m.known.Load()
 			return !k.Policy.IsRead() || k.Policy.ClusterVersion() < pb.ErasuresComplete || len(k.Erased.GetEntries()) > 0

@@ -14,9 +14,12 @@ import (
 
 // This file deletes erased keys, and scrub.go gets what has been deleted out of the files.
 
-// scrubbedKey holds the id of the last erasure whose values are in none of the node's files, and then one more byte.
-// Release 0.4.0 wrote only the id. That does not count, since its scrubs left the values that were quoted elsewhere.
+// scrubbedKey holds the id of the last erasure whose values are in none of the node's files, and then scrubEdition.
 var scrubbedKey = appendPrefix(nil, regionOwn, []byte("scrubbed"))
+
+// scrubEdition rises whenever scrubs come to take more, so that an upgraded node scrubs once again. Release 0.4.0 wrote none, and left the
+// values that were quoted elsewhere. Releases 0.5.0 and 0.6.0 wrote 1, and left those in the refusals of restores.
+const scrubEdition = 2
 
 // Erase deletes every version in a span of users' keys, and their receipts. The files then count as not scrubbed.
 func (b *Batch) Erase(span *pb.Span) {
@@ -31,7 +34,7 @@ func (b *Batch) Erase(span *pb.Span) {
 
 // SetScrubbed records that the node's files have no value of the erasures up to an id.
 func (b *Batch) SetScrubbed(id uint64) {
-	b.check(b.batch.Set(scrubbedKey, append(binary.AppendUvarint(nil, id), 1), nil))
+	b.check(b.batch.Set(scrubbedKey, append(binary.AppendUvarint(nil, id), scrubEdition), nil))
 }
 
 // Scrubbed returns what SetScrubbed has recorded since the last Erase, or 0.
@@ -43,7 +46,7 @@ func (e *Engine) Scrubbed() (uint64, error) {
 		return 0, err
 	}
 	id, n := binary.Uvarint(value)
-	if n == len(value) {
+	if n == len(value) || value[len(value)-1] < scrubEdition {
 		id = 0
 	}
 	return id, closer.Close()
