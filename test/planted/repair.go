@@ -18,7 +18,7 @@ func init() {
 	faults = append(faults,
 		// The rule.
 		inRule("it decides key by key", "base/pb/rewind.go", "r.Dependents == Rule_CUT ||", "r.Dependents != Rule_UNDO ||"),
-		inRule("a kept transaction holds nothing", "cluster/repair/graph.go", "g.stack = append(g.stack, edge{g.edges.at(next).to, e.to, g.edges.at(next).prefix})", ""),
+		inRule("a kept transaction holds nothing", "cluster/repair/graph.go", "g.stack.Push(edge{next.to, e.to, next.prefix})", ""),
 		inRule("an add builds on what is beneath", ledger, "if w.Kind != chain.Add && w.Role != chain.StaysOff", "if w.Role != chain.StaysOff"),
 		inRule("a transaction is known by its timestamp", "storage/chain/chain.go", "binary.BigEndian.PutUint64(buf[16:], sequence)", ""),
 		inRule("a batch is one transaction", "storage/mvcc/replay.go", "if s.Alone {", "if false {"),
@@ -65,7 +65,7 @@ func init() {
 		fault{name: "repair: small rewinds starve a large one", scenario: "TestSmallRewindsDoNotStarveALargeOne", edits: []edit{
 			{"cluster/rewind.hasPriority", "return errors.Is(t.err, repair.ErrStale) ||", "return errors.Is(t.err, repair.ErrStale) && false ||"},
 		}},
-		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "allWrites, p.exceptions.xor(p.told))", "allWrites, nil)"),
+		inRule("a late exception reaches only new writes", "cluster/repair/stage.go", "p.toldParts], p.exceptions.xor(p.told))", "p.toldParts], nil)"),
 		inRule("a long chain keeps its first value", "cluster/repair/stage.go", " && l.staged.Number == l.result.Number", ""),
 		inCluster("the rule holds only before the fence", "cluster/rewind/last_round.go", "l.plan.Finish(ctx, fenced)", "error(nil)"),
 		inCluster("the discards are not limited", "cluster/rewind/planning.go", "refusal := c.plan.Refusal(c.job.MaxDiscards)", "refusal := c.plan.Refusal(nil)"),

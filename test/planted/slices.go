@@ -9,7 +9,7 @@ func init() {
 		inRule("a slice forgets the writes that it was given", slices, "req.Given = append(req.Given, s.given...)", "_ = s"),
 		inRule("a slice does not find a batch's exceptions", count, "range census.GetAlone() {", "range census.GetAlone()[:0] {"),
 		inRule("a late exception is not looked up", slices, "return p.noteTransactions(ctx, p.unnoted(nodes))", "return nil"),
-		inRule("a round does not look up the older exceptions", slices, "err = p.noteTransactions(ctx, earlier)", "_ = earlier"),
+		inRule("a round does not look up the older exceptions", slices, "err = p.noteTransactions(ctx, slices.Values(earlier))", "_ = earlier"),
 		inRule("transactions without entries never wrote outside", "cluster/repair/outside.go", "a.Outside = p.census.others().leaving", "a.Outside = 0"),
 		inPlan("an exception that wrote outside is counted twice", "TestTransactionsThatWroteOutsideAreCountedWithoutEntries", slices, "s.others.take(e)", ""),
 		inRule("a search misses the transactions of a summed slice", "cluster/repair/read.go", "return i < len(times) && times[i] <= s.upTo", "return i < 0"),

@@ -18,14 +18,14 @@ func (p *Plan) ExceptionSet() (keys.TransactionSet, error) {
 	}
 	all := make([]chain.Exception, 0, n)
 	for n := range p.exceptions.all() {
-		x := p.nodes.at(n).exception()
+		x := p.node(n).exception()
 		all = append(all, chain.Exception{Txn: x.Txn, At: int64(uint32(x.At))}) // a set has only that much of the time, and is sorted by it
 	}
 	set := make(keys.TransactionSet, 0, len(all)*keys.TransactionBytes)
 	for _, x := range chain.Sort(all) {
 		set = set.Append(x.Txn, x.At)
 	}
-	return set, nil
+	return set, tablesFailed(p)
 }
 
 // audited is how a plan stood at the timestamp of its preview.
@@ -49,10 +49,7 @@ const namedDrift = 100
 func (p *Plan) Drift() *pb.Drift {
 	stays := map[transaction]bool{} // of those that are exceptions on one side only
 	for n := range p.exceptions.xor(p.audited.exceptions).all() {
-		t := p.nodes.at(n).transaction
-		if p.cuts && *p.owner.at(n) != 0 {
-			t.txn = *p.owner.at(n)
-		}
+		t := p.transactionOf(n)
 		stays[t] = stays[t] || p.exceptions.has(n) != p.discards()
 	}
 	now, then := p.account, p.audited.account

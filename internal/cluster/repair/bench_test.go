@@ -357,7 +357,7 @@ func (l *billing) lookUpLate(p *Plan) {
 			late[i].at = p.To + 1 + l.random.Int64N(p.Account().LastChosen-p.To)
 		}
 		slices.SortFunc(late, inCommitOrder)
-		_, err := p.lookUp(l.Context(), late, false, func(entry) {})
+		err := p.lookUp(l.Context(), late, false, &whereabouts{prints: &p.prints}, func(entry) {})
 		l.must(err)
 	}
 }

@@ -9,10 +9,11 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // Two things that a plan needs grow with its rewind: the censuses that would be dear to read again, and where each transaction wrote.
-// No one node has room for those, so each node caches a share, in the memory that its own plans are not using.
+// No one node has room for those, so each node caches a share, in the memory that its own plans are not using and then on its disk.
 //
 //	cached_pages.go    a page's census, which the slices take their writes from
 //	cached_slices.go   a slice that has been counted, in which later exceptions are looked up
@@ -49,6 +50,15 @@ type cachedRound struct {
 	bytes int64
 	// used is the monotonic time at which it was last asked about.
 	used time.Duration
+	// disk, if set, has the items that are not in memory.
+	disk *spill.Store
+}
+
+// movable is an item that can be kept on disk, until it is cached.
+type movable interface {
+	// sizes returns the bytes that can be moved, and those that stay in memory.
+	sizes() (bulk, rest int64)
+	moveTo(disk *spill.Store)
 }
 
 // charge is the size of an item.
@@ -65,12 +75,16 @@ func (e *Env) UseCache(req *pb.UseCache) (result *pb.CacheResult, err error) {
 		result.Id, err = e.putPage(req)
 	case req.Slice != 0:
 		if s, ok := e.cached(req.At, req.Slice).(*cachedSlice); ok {
-			result.Count = s.lookUp(req.Wanted, req.WantedTimes)
+			if count := s.lookUp(req.Wanted, req.WantedTimes); e.intact(s.prints.Store()) {
+				result.Count = count
+			}
 		}
 	default:
 		for _, id := range req.Pages {
 			if page, ok := e.cached(req.At, id).(*cachedPage); ok {
-				result.Pages = append(result.Pages, page.share(req))
+				if share := page.share(req); e.intact(page.writes.Store()) {
+					result.Pages = append(result.Pages, share)
+				}
 				e.Runtime.Yield()
 			}
 		}
@@ -115,9 +129,68 @@ func (c *cache) touch(at int64, now time.Duration) *cachedRound {
 // dropWhile drops the idlest round for as long as it is doomed.
 func (c *cache) dropWhile(doomed func(*cachedRound) bool) {
 	for len(c.rounds) > 0 && doomed(c.rounds[0]) {
-		c.bytes -= c.rounds[0].bytes
-		c.rounds = slices.Delete(c.rounds, 0, 1)
+		c.drop(0)
 	}
+}
+
+func (c *cache) drop(i int) {
+	if c.bytes -= c.rounds[i].bytes; c.rounds[i].disk != nil {
+		c.rounds[i].disk.Close()
+	}
+	c.rounds = slices.Delete(c.rounds, i, i+1)
+}
+
+// intact reports whether what has just been read from an item's store was right. If not, its round is dropped.
+func (e *Env) intact(disk *spill.Store) bool {
+	if disk.Err() == nil {
+		return true
+	}
+	e.cache.mu.Lock()
+	defer e.cache.mu.Unlock()
+	if i := slices.IndexFunc(e.cache.rounds, func(r *cachedRound) bool { return r.disk == disk }); i >= 0 {
+		e.cache.drop(i)
+	}
+	return false
+}
+
+// diskFor returns the store for some bytes of a round, or nil if they are to stay in memory.
+func (e *Env) diskFor(at, bytes int64) *spill.Store {
+	const memoryShare, cacheBytes = 8, 256 << 10
+	c := &e.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.Disk == nil || c.bytes+bytes <= e.cacheRoom()/memoryShare {
+		return nil
+	}
+	r := c.roundAt(at, e.Runtime.Mono())
+	if r.disk == nil {
+		r.disk = spill.New(spill.Config{Disk: e.Disk, CacheBytes: min(cacheBytes, e.CacheBytes/memoryShare), Geometry: e.Geometry})
+	}
+	return r.disk
+}
+
+// roundAt is touch, but makes the round if there is none.
+func (c *cache) roundAt(at int64, now time.Duration) *cachedRound {
+	r := c.touch(at, now)
+	if r == nil {
+		r = &cachedRound{at: at, items: map[uint64]any{}, used: now}
+		c.rounds = append(c.rounds, r)
+	}
+	return r
+}
+
+// keepInCache is addToCache for an item that may go to disk.
+func (e *Env) keepInCache(at int64, hash uint64, item movable) (id uint64) {
+	const bulkForAByte = 256 // of what a store keeps in memory about its file
+	bulk, rest := item.sizes()
+	if e.cached(at, cmp.Or(hash, 1)) != nil {
+		return cmp.Or(hash, 1)
+	} else if disk := e.diskFor(at, bulk+rest); disk != nil && !disk.Overflowed() {
+		if item.moveTo(disk); !disk.Overflowed() {
+			bulk /= bulkForAByte
+		}
+	}
+	return e.addToCache(at, hash, item, bulk+rest)
 }
 
 // cacheRoom leaves some of the plans' memory for the slices that are being counted.
@@ -137,10 +210,7 @@ func (e *Env) addToCache(at int64, hash uint64, item any, bytes int64) (id uint6
 	case c.bytes+bytes > room:
 		id = 0
 	default:
-		if r == nil {
-			r = &cachedRound{at: at, items: map[uint64]any{}, used: now}
-			c.rounds = append(c.rounds, r)
-		}
+		r = c.roundAt(at, now)
 		r.items[id], r.bytes, c.bytes = item, r.bytes+bytes, c.bytes+bytes
 		r.order = append(r.order, charge{id, bytes})
 	}
@@ -158,10 +228,11 @@ func (e *Env) trimCache() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.rounds) > 0 && c.bytes > e.cacheRoom() {
-		r := c.rounds[0]
-		oldest := r.order[0]
-		delete(r.items, oldest.id)
-		r.order, r.bytes, c.bytes = r.order[1:], r.bytes-oldest.bytes, c.bytes-oldest.bytes
+		if r := c.rounds[0]; len(r.order) > 0 {
+			oldest := r.order[0]
+			delete(r.items, oldest.id)
+			r.order, r.bytes, c.bytes = r.order[1:], r.bytes-oldest.bytes, c.bytes-oldest.bytes
+		}
 		c.dropWhile(func(r *cachedRound) bool { return len(r.order) == 0 })
 	}
 }
@@ -169,6 +240,12 @@ func (e *Env) trimCache() {
 // expireCache runs for as long as anything is cached.
 func (e *Env) expireCache(ctx context.Context) {
 	const looksInALife = 4
+	defer func() {
+		if e.cache.mu.Lock(); ctx.Err() != nil { // the node is stopping
+			e.cache.dropWhile(func(*cachedRound) bool { return true })
+		}
+		e.cache.mu.Unlock()
+	}()
 	for c, more := &e.cache, true; more && sched.Sleep(ctx, e.Runtime, e.CacheLife/looksInALife); {
 		now := e.Runtime.Mono()
 		c.mu.Lock()

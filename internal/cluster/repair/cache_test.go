@@ -12,7 +12,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/kv/route"
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
@@ -140,7 +139,7 @@ func TestALateExceptionOfALargeUndoCostsNoReading(t *testing.T) {
 		if got, without := ofCached.slicePages.Load(), ofUncached.slicePages.Load(); got != 0 || without == 0 {
 			t.Errorf("with %v, the round read %d pages of slices, and %d without a cache", dependents, got, without)
 		}
-		if got, want := cached.Account(), uncached.Account(); got.Undone != want.Undone || got.Kept != want.Kept || got.Cut != want.Cut || !maps.Equal(cached.fates, uncached.fates) {
+		if got, want := cached.Account(), uncached.Account(); got.Undone != want.Undone || got.Kept != want.Kept || got.Cut != want.Cut || !maps.Equal(maps.Collect(cached.fates.all()), maps.Collect(uncached.fates.all())) {
 			t.Errorf("with %v, the account is %v, and without a cache %v", dependents, got, want)
 		}
 		page, _, err := cached.Transactions(t.Context(), nil)
@@ -202,24 +201,6 @@ func TestAGrowingPlanTakesOnlyWhatItNeedsFromTheCache(t *testing.T) {
 	if e.cacheRoom() >= full {
 		t.Error("the plan never needed the cache's memory")
 	}
-}
-
-// Each key that has been written since is a node of the plan, and the graph of these 8,000 alone passes its memory.
-func TestAnUndoBeneathTooManyLaterWritesIsRefused(t *testing.T) {
-	t.Parallel()
-	s, undo := rewoundInvoices(t, 22_000)
-	undo.Rule.Dependents = pb.Rule_CUT
-	for i := range 8000 {
-		s.commit("good", put(numbered("inv/", i*11/4), "good"))
-	}
-	s.must(s.batch.Commit())
-	p, _ := slowUndo(s, undo, 7)
-	p.env.Memory = 200_000
-	err := p.Advance(t.Context(), s.now)
-	if err == nil {
-		err = p.Solve(t.Context())
-	}
-	knownbug.Shows(t, "than fit", err)
 }
 
 // Cached pages leave a slice with many spans in each range.
@@ -308,7 +289,7 @@ func TestAnUndoIsRightWhateverItsCachesLose(t *testing.T) {
 			fresh = s.planOf(undo)
 			s.round(p, 2)
 			s.round(fresh, uint64(3+round))
-			if got, want := p.Account(), fresh.Account(); got.Undone != want.Undone || got.Kept != want.Kept || got.Cut != want.Cut || !maps.Equal(p.fates, fresh.fates) {
+			if got, want := p.Account(), fresh.Account(); got.Undone != want.Undone || got.Kept != want.Kept || got.Cut != want.Cut || !maps.Equal(maps.Collect(p.fates.all()), maps.Collect(fresh.fates.all())) {
 				t.Fatalf("with seed %d, after round %d the account is %v, and afresh %v", seed, round, got, want)
 			}
 			cached += cachedSlices(p)

@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // A replica's index forgets a rewind when its node restarts, or after an hour. The census must then be read from the versions, which
@@ -118,7 +119,7 @@ func (c *counting) takeCached(ctx context.Context, i int) ([]*pb.Span, error) {
 type cachedPage struct {
 	span   *pb.Span
 	origin int64
-	writes []byte
+	writes spill.List[byte]
 	// marks locate every markEvery-th write.
 	marks []mark
 }
@@ -128,7 +129,13 @@ type mark struct {
 	start, end uint32
 }
 
-const markEvery, markBytes = 64, 16
+const markEvery, markBytes = 256, 16
+
+func (c *cachedPage) sizes() (bulk, rest int64) {
+	return int64(c.writes.Len()), int64(markBytes*cap(c.marks) + partBytes)
+}
+
+func (c *cachedPage) moveTo(disk *spill.Store) { c.writes.MoveTo(disk) }
 
 func (e *Env) putPage(req *pb.UseCache) (id uint64, err error) {
 	packed := req.Put.Writes
@@ -142,23 +149,30 @@ func (e *Env) putPage(req *pb.UseCache) (id uint64, err error) {
 	}
 	e.Runtime.Yield()
 	slices.SortFunc(all, func(a, b mark) int { return cmp.Compare(a.at, b.at) })
-	page := &cachedPage{span: req.Put.Span.CloneVT(), origin: req.To, writes: make([]byte, 0, len(packed))}
+	page, writes := &cachedPage{span: req.Put.Span.CloneVT(), origin: req.To}, make([]byte, 0, len(packed))
 	for i, m := range all {
 		if i%markEvery == 0 {
-			page.marks = append(page.marks, mark{at: m.at, start: uint32(len(page.writes))})
+			page.marks = append(page.marks, mark{at: m.at, start: uint32(len(writes))})
 		}
-		page.writes = append(page.writes, packed[m.start:m.end]...)
+		writes = append(writes, packed[m.start:m.end]...)
 	}
+	page.writes = spill.Of(nil, writes)
 	encoded, err := req.MarshalVT()
-	return e.addToCache(req.At, xxhash.Sum64(encoded), page, int64(len(packed)+markBytes*cap(page.marks)+partBytes)), err
+	return e.keepInCache(req.At, xxhash.Sum64(encoded), page), err
 }
 
 // share returns the writes that a request asks for.
 func (c *cachedPage) share(req *pb.UseCache) *pb.UseCache_Page {
-	share, rest := &pb.UseCache_Page{Span: c.span}, c.writes
-	if i := sort.Search(len(c.marks), func(i int) bool { return c.marks[i].at > req.After }); i > 0 {
-		rest = rest[c.marks[i-1].start:]
+	after := func(at int64) int { return sort.Search(len(c.marks), func(i int) bool { return c.marks[i].at > at }) }
+	start, end := 0, c.writes.Len()
+	if i := after(req.After); i > 0 {
+		start = int(c.marks[i-1].start)
 	}
+	if i := after(max(req.After, req.UpTo)); i < len(c.marks) {
+		end = int(c.marks[i].start)
+	}
+	share, rest := &pb.UseCache_Page{Span: c.span}, make([]byte, end-start)
+	c.writes.Read(start, rest)
 	for w := new(chain.Counted); len(rest) > 0; {
 		next := w.Cut(rest, c.origin)
 		if w.At > req.UpTo {

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // Each write since a rewind makes an exception of its undo, so under traffic every round has new ones, the fence's too. To look them
@@ -53,46 +54,61 @@ func askCaches(ctx context.Context, p *Plan, tasks []*task, where *whereabouts, 
 
 // cachedSlice has the finds of all a slice's transactions, and perhaps their entries.
 type cachedSlice struct {
-	finds []*pb.SliceCount_Find
-	table table
+	// The prints of the finds lie in one list, and those of each have an end there.
+	finds  []*pb.SliceCount_Find
+	prints spill.List[uint32]
+	ends   []int
+	table  slots
+}
+
+func (s *cachedSlice) sizes() (bulk, rest int64) {
+	return int64(s.table.entries.Len()*entryBytes + 4*s.prints.Len()), int64(len(s.finds) * partBytes)
+}
+
+func (s *cachedSlice) moveTo(disk *spill.Store) {
+	s.prints.MoveTo(disk)
+	s.table.entries.MoveTo(disk)
 }
 
 // cacheSlice returns the id under which it has cached a slice that has been counted whole, or 0.
 func (c *counting) cacheSlice() uint64 {
 	s := &cachedSlice{finds: c.everywhere}
 	if c.req.CacheEntries {
-		s.table.entries = make([]entry, c.table.used*5/4+1)
-		for _, e := range c.table.entries {
+		s.table.entries = spill.Make[entry](nil, c.table.used*5/4+1)
+		for e := range c.table.entries.All() {
 			if e.flags &^= wasFound; e.at != 0 { // which sum has set on those that it sent
-				*s.table.slot(e.transaction), s.table.used = e, s.table.used+1
+				s.table.place(e)
 			}
 		}
 	}
-	bytes := s.table.bytes()
 	for _, find := range s.finds {
-		bytes += int64(4*cap(find.Prints) + partBytes)
+		s.prints.Append(find.Prints)
+		s.ends, find.Prints = append(s.ends, s.prints.Len()), nil
 	}
 	req := c.req
 	what := &pb.CountSlice{To: req.To, Rule: req.Rule, At: req.At, After: req.After, UpTo: req.UpTo, Sources: req.Sources, Given: req.Given, CacheEntries: req.CacheEntries}
 	encoded, _ := what.MarshalVT() // it fails on nothing
-	return c.addToCache(req.At, xxhash.Sum64(encoded), s, bytes)
+	return c.keepInCache(req.At, xxhash.Sum64(encoded), s)
 }
 
 func (s *cachedSlice) lookUp(txns []uint64, times []int64) *pb.SliceCount {
 	count, wanted := new(pb.SliceCount), want(txns)
 	for i, txn := range txns {
-		if e := s.table.get(transaction{txn, times[i]}); e != nil {
+		if e := s.table.get(transaction{txn, times[i]}); e.at != 0 {
 			count.Entries = e.appendTo(count.Entries)
 		}
 	}
-	for _, all := range s.finds {
+	start := 0
+	for i, all := range s.finds {
 		var prints []uint32
-		for _, print := range all.Prints {
-			if wanted.has(print) {
-				prints = append(prints, print)
+		for piece := range s.prints.Pieces(start, s.ends[i]) {
+			for _, print := range piece {
+				if wanted.has(print) {
+					prints = append(prints, print)
+				}
 			}
 		}
-		if len(prints) > 0 {
+		if start = s.ends[i]; len(prints) > 0 {
 			count.Finds = append(count.Finds, &pb.SliceCount_Find{Span: all.Span, Source: all.Source, Part: all.Part, Prints: prints})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // census counts a rewind's transactions, and the writes that have been seen of each. All the writes of a transaction have
@@ -63,15 +64,20 @@ func (o *others) take(e entry) {
 	}
 }
 
-func (c *census) init() { c.slices = []*slice{{upTo: math.MaxInt64, table: new(table)}} }
+func (c *census) init(tables *spill.Store) {
+	c.slices = []*slice{{upTo: math.MaxInt64, table: newTable(tables)}}
+}
 
 // open returns the last slice.
 func (c *census) open() *slice { return c.slices[len(c.slices)-1] }
 
 // cut puts some slices, which tile their time, in place of the end of the last one. That must have nothing so late.
 func (c *census) cut(slices []*slice) {
+	tables := c.open().entries.Store()
 	c.open().upTo = slices[0].after
-	c.slices = append(append(c.slices, slices...), &slice{after: slices[len(slices)-1].upTo, upTo: math.MaxInt64, table: new(table)})
+	for _, s := range append(slices[:len(slices):len(slices)], &slice{after: slices[len(slices)-1].upTo, upTo: math.MaxInt64}) {
+		s.table, c.slices = newTable(tables), append(c.slices, s)
+	}
 }
 
 // sliceAt returns the slice that has a timestamp.
@@ -114,13 +120,6 @@ func (c *census) others() (sum others) {
 	return sum
 }
 
-func (c *census) bytes() (sum int64) {
-	for _, s := range c.slices {
-		sum += s.bytes()
-	}
-	return sum
-}
-
 // sieve returns one of the transactions that recorded a sum of spans, or nil if none did. It must not be changed.
 func (c *census) sieve() chain.Sieve {
 	if sums := c.totals().sums; sums != c.sievedSums {
@@ -134,43 +133,43 @@ func (c *census) sieve() chain.Sieve {
 	return c.sieved
 }
 
-// entry returns a transaction's, or nil. A write that stands alone has none.
-func (c *census) entry(t transaction) *entry { return c.sliceAt(t.at).get(t) }
+// entry returns a transaction's, or a free one. A write that stands alone has none.
+func (c *census) entry(t transaction) entry { return c.sliceAt(t.at).get(t) }
 
 // found notes a write outside the spans, and reports whether the rewind has met its transaction. Its slice must be held.
 func (c *census) found(t transaction) bool {
 	s := c.sliceAt(t.at)
 	e := s.get(t)
-	if e != nil && !e.short() && e.flags&isConcerned != 0 {
+	if !e.short() && e.flags&isConcerned != 0 {
 		s.short++
 	}
-	if e != nil {
-		e.flags |= wasFound
+	if e.flags |= wasFound; e.at != 0 {
+		s.set(e)
 	}
-	return e != nil
+	return e.at != 0
 }
 
 // complete notes that a short transaction, which has not been found, has no write left to find. Its slice must be held.
 func (c *census) complete(t transaction) {
 	s := c.sliceAt(t.at)
-	s.get(t).missing = 0
+	s.set(entry{t, 0, s.get(t).flags})
 	s.short--
 }
 
 // switches returns how many of a transaction's writes the rewind sets out to switch. Its span deletes count as one more.
 func (c *census) switches(t transaction) uint32 {
-	if e := c.entry(t); e != nil {
+	if e := c.entry(t); e.at != 0 {
 		return e.flags/oneWrite + e.flags&switchesSpan/switchesSpan
 	}
 	return 1
 }
 
 // entries yields them all, and the free ones too.
-func (c *census) entries() iter.Seq[*entry] {
-	return func(yield func(*entry) bool) {
+func (c *census) entries() iter.Seq[entry] {
+	return func(yield func(entry) bool) {
 		for _, s := range c.slices {
-			for i := range s.entries {
-				if !yield(&s.entries[i]) {
+			for e := range s.entries.All() {
+				if !yield(e) {
 					return
 				}
 			}
@@ -182,8 +181,8 @@ func (c *census) entries() iter.Seq[*entry] {
 func (c *census) short() iter.Seq[transaction] {
 	return func(yield func(transaction) bool) {
 		for _, s := range c.slices {
-			for e := range s.shortEntries() {
-				if !yield(e.transaction) {
+			for t := range s.shortEntries() {
+				if !yield(t) {
 					return
 				}
 			}

@@ -53,7 +53,7 @@ func (p *Plan) stageShares(ctx context.Context, attempt *pb.Stage, parts []*part
 // allPrints returns the fingerprints of all the writes that count in the spans of a part.
 func (p *Plan) allPrints(ctx context.Context, part *part, spans []*pb.Span) (prints []uint32, err error) {
 	if part.whole {
-		return slices.Clone(part.prints), nil
+		return slices.Collect(part.prints.all()), tablesFailed(p)
 	}
 	var mu sync.Mutex
 	query := &pb.ChainsQuery{To: p.To, Rule: p.outward.narrow(p.Rule), SliceAfter: part.source.since, SliceUpTo: part.source.At}

@@ -210,10 +210,11 @@ func distinct(prints []uint32) []uint32 {
 func (c *counting) sum() *pb.SliceCount {
 	t, result := c.table, c.result
 	// An entry that is sent is then marked as found, which no entry here has been.
-	send := func(e *entry) {
-		if e != nil && e.flags&wasFound == 0 {
+	send := func(e entry) {
+		if e.at != 0 && e.flags&wasFound == 0 {
 			result.Entries = e.appendTo(result.Entries)
 			e.flags |= wasFound
+			t.set(e)
 		}
 	}
 	for i, txn := range c.req.Wanted {
@@ -223,8 +224,8 @@ func (c *counting) sum() *pb.SliceCount {
 		return result
 	}
 	var o others
-	for i := 0; i < len(t.entries) && t.short+t.sums > 0; i++ {
-		switch e := &t.entries[i]; {
+	for i := 0; i < t.entries.Len() && t.short+t.sums > 0; i++ {
+		switch e := t.entries.Get(i); {
 		case e.flags&isSummed != 0:
 			send(e)
 		case e.flags&wasFound != 0 || !e.short():

@@ -36,7 +36,7 @@ func TestAnUndoThatCutsCountsAlikeInRoundsAndAfresh(t *testing.T) {
 			s.round(followed, 3)
 			s.round(fresh, 4)
 			got, want := followed.Account(), fresh.Account()
-			if got.Undone != want.Undone || got.Kept != want.Kept || got.Cut != want.Cut || got.Kept+got.Cut != uint64(len(fresh.fates)) || !maps.Equal(followed.fates, fresh.fates) {
+			if got.Undone != want.Undone || got.Kept != want.Kept || got.Cut != want.Cut || got.Kept+got.Cut != uint64(len(maps.Collect(fresh.fates.all()))) || !maps.Equal(maps.Collect(followed.fates.all()), maps.Collect(fresh.fates.all())) {
 				t.Fatalf("with seed %d, after round %d the account is %v, and afresh %v", seed, round, got, want)
 			}
 			kept, cut = kept+got.Kept, cut+got.Cut

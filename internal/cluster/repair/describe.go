@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -26,6 +27,13 @@ type described struct {
 	summarized *pb.Summary
 }
 
+func (d *described) freeDescribed() {
+	if d.excepted.free(); d.listing != nil {
+		d.listing.listed.Free()
+		d.listing.exceptions.Free()
+	}
+}
+
 func (p *Plan) atlases() (concerned, excepted *atlas[uint32]) {
 	p.mu.Lock()
 	concerned, excepted = p.concerned, p.excepted
@@ -37,21 +45,25 @@ func (p *Plan) atlases() (concerned, excepted *atlas[uint32]) {
 	for i, part := range p.parts {
 		all[i].span = part.span
 	}
-	concerned, excepted = newAtlas(all), newAtlas(p.nodesOf(p.parts, allWrites, p.exceptions))
+	concerned, excepted = newAtlas(all), p.nodesOf(p.parts, allWrites, p.exceptions)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.concerned, p.excepted = concerned, excepted
-	return concerned, excepted
+	if p.concerned != nil { // another task was quicker
+		excepted.free()
+	} else {
+		p.concerned, p.excepted = concerned, excepted
+	}
+	return p.concerned, p.excepted
 }
 
 // ask returns a query of the rewind, given the exceptions that it needs, and any whose keys are all that it is about.
 func (p *Plan) ask(exceptions, only []uint32) *pb.PlanQuery {
 	q, txns := &pb.PlanQuery{To: p.To, Rule: p.outward.narrow(p.Rule)}, make([]chain.Exception, len(exceptions))
 	for i, n := range exceptions {
-		txns[i] = p.nodes.at(n).exception()
+		txns[i] = p.node(n).exception()
 	}
 	for _, n := range only {
-		q.Times = append(q.Times, p.nodes.at(n).at)
+		q.Times = append(q.Times, p.node(n).at)
 	}
 	slices.Sort(q.Times)
 	q.Times, q.Exceptions = slices.Compact(q.Times), []*pb.Exceptions{chain.Piece(chain.Sort(txns), nil)}
@@ -87,7 +99,7 @@ func (p *Plan) Summary(ctx context.Context) (_ *pb.PageResult, err error) {
 	if summary == nil {
 		summary, err = summarize(ctx, p)
 	}
-	return &pb.PageResult{At: p.At(), Summary: summary, Format1Revivals: p.revived}, err
+	return &pb.PageResult{At: p.At(), Summary: summary, Format1Revivals: p.revived}, cmp.Or(err, tablesFailed(p))
 }
 
 // summarize needs only the exceptions and their whereabouts.
@@ -114,13 +126,14 @@ func (p *Plan) correctedSummary(ctx context.Context) (*pb.Summary, error) {
 	var sum rows.Sum
 	sum.AddSummary(p.summary.Summary())
 	_, excepted := p.atlases()
-	unforeseen := newAtlas(p.nodesOf(p.parts, unheldWrites, p.exceptions))
-	spans := keys.Normalize(slices.Concat(unforeseen.stretches(p.Spans, math.MaxInt)...))
-	if len(spans) == 0 {
+	unforeseen := p.nodesOf(p.parts, unheldWrites, p.exceptions)
+	defer unforeseen.free()
+	stretches := unforeseen.stretches(p.Spans, math.MaxInt)
+	if len(stretches) == 0 {
 		return sum.Summary(), nil
 	}
 	meterOf(ctx).begin(pb.Progress_SUMMING, 0)
-	err := pass{
+	correct := pass{
 		Plan: p, at: p.At(), meter: meterOf(ctx), step: pb.Progress_SUMMING,
 		query: func(rest []*pb.Span, _ *pb.PageResult) *pb.Page {
 			q := p.ask(excepted.withinAll(rest), unforeseen.withinAll(rest))
@@ -133,7 +146,13 @@ func (p *Plan) correctedSummary(ctx context.Context) (*pb.Summary, error) {
 			sum.AddSummary(page.Summary)
 			return nil
 		},
-	}.all(route.Evenly(ctx), spans)
+	}
+	var err error
+	if excepted.size() <= p.env.batchLength() {
+		err = correct.all(route.Evenly(ctx), keys.Normalize(slices.Concat(stretches...)))
+	} else { // each question carries the exceptions of all its keys
+		err = p.parallel(route.Evenly(ctx), len(stretches), p.env.heavyWidth(), func(ctx context.Context, i int) error { return correct.all(ctx, stretches[i]) })
+	}
 	return sum.Summary(), err
 }
 
@@ -191,7 +210,7 @@ func (p *Plan) Changes(ctx context.Context, query *pb.Page) (*pb.PageResult, err
 	if result.More = len(stretches) > 0; result.More {
 		result.Resume = stretches[0][0].Start
 	}
-	return result, nil
+	return result, tablesFailed(p)
 }
 
 // conflictStretches is how many stretches are asked for their conflicts at once. Each has few as a rule, and a seek for each.

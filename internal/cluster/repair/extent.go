@@ -101,6 +101,10 @@ func (p *Plan) locate(ctx context.Context, sets ...[]*pb.Span) (failure error) {
 	if p.census.totals().uncounted.last != 0 {
 		return nil
 	}
+	const memoryForAShort = 128
+	if int64(p.census.totals().short) > p.env.Memory/memoryForAShort {
+		return nil
+	}
 	if err := p.holdShort(ctx); pb.Is(err, pb.Code_LIMIT) {
 		return nil
 	} else if err != nil {
@@ -211,7 +215,7 @@ func (p *Plan) eachWrite(ctx context.Context, r Reading, when period, remains bo
 			for ; next < head.End; next++ {
 				w := &page.Writes[next]
 				for _, t := range []transaction{{w.Txn &^ chain.Returning, w.At}, {w.Txn | chain.Returning, w.At}} {
-					if p.census.entry(t) != nil && !visit(t, &head) {
+					if p.census.entry(t).at != 0 && !visit(t, &head) {
 						cancel()
 						return errEnough
 					}

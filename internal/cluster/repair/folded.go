@@ -113,7 +113,8 @@ func (p *Plan) followExceptions(ctx context.Context) error {
 			}
 			return err
 		}
-		where := newAtlas(p.nodesOf(p.parts, allWrites, fresh))
+		where := p.nodesOf(p.parts, allWrites, fresh)
+		defer where.free()
 		stretches := where.stretches(spans, math.MaxInt)
 		return p.parallel(ctx, len(stretches), p.env.stagers(), func(ctx context.Context, i int) error {
 			return p.fetchAdds(ctx, stretches[i], where.within(keys.Hull(stretches[i])), fresh)
@@ -125,7 +126,7 @@ func (p *Plan) followExceptions(ctx context.Context) error {
 func (p *Plan) fetchAdds(ctx context.Context, spans []*pb.Span, nodes []uint32, fresh bitset) error {
 	var times []int64
 	for _, n := range nodes {
-		if at := p.nodes.at(n).at; at <= p.firstRead { // a later add is one of the steps
+		if at := p.node(n).at; at <= p.firstRead { // a later add is one of the steps
 			times = append(times, at)
 		}
 	}

@@ -27,8 +27,8 @@ func TestFoldedAddsBecomeNoNodesUnlessTheyAreKept(t *testing.T) {
 		for i := range 5 {
 			s.commit("good", put(numbered("invoice/", 5*round+i), "paid"))
 		}
-		if s.round(p, 1); p.Account().Negative != negative || p.nodes.len != 1+5*(round+1) {
-			t.Errorf("round %d has %d nodes, and the account %v", round, p.nodes.len, p.Account())
+		if s.round(p, 1); p.Account().Negative != negative || p.nodes.Len() != 1+5*(round+1) {
+			t.Errorf("round %d has %d nodes, and the account %v", round, p.nodes.Len(), p.Account())
 		}
 	}
 	if s.mark(p, 1); s.get("balance") != "20" {

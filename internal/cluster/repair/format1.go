@@ -73,7 +73,7 @@ func (p *Plan) checkFormat1(ctx context.Context) error {
 // takesBack reports whether a transaction, which need not be one of the rewind's, is switched off.
 func (p *Plan) takesBack(t transaction) bool {
 	for _, t.txn = range []uint64{t.txn, t.txn | chain.Returning} {
-		if e := p.census.entry(t); e != nil && e.flags&isConcerned != 0 {
+		if e := p.census.entry(t); e.flags&isConcerned != 0 {
 			return p.goes(t)
 		}
 	}
@@ -98,7 +98,8 @@ func (p *Plan) searchFormat1(ctx context.Context) error {
 	firm := slices.Clone(p.firm)
 	firm.set(root, false)
 	concerned, _ := p.atlases()
-	excepted := newAtlas(p.nodesOf(p.parts, allWrites, firm))
+	excepted := p.nodesOf(p.parts, allWrites, firm)
+	defer excepted.free()
 	var last *gap
 	var ranges []*pb.Span
 	for stretches := range slices.Chunk(concerned.stretches(p.Spans, len(p.parts)), p.env.readers()) {

@@ -217,10 +217,11 @@ func (p *Plan) noticeSwitched(page *chain.Page) error {
 func (p *Plan) countTorn() {
 	cut := func(t transaction) {
 		found := p.census.entry(t).flags&wasFound != 0
-		if _, listed := p.fates[t]; listed || !found && !p.switchedGone {
+		if p.fates.of(t).listed() || !found && !p.switchedGone {
 			return
 		}
-		p.fates[t], p.cutting.torn = standing{fate: pb.Transaction_CUT}, append(p.cutting.torn, t)
+		p.fates.note(t, standing{fate: pb.Transaction_CUT})
+		p.cutting.torn.Push(t)
 		if p.account.Cut++; !found {
 			p.unchecked++
 		}

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -76,10 +75,14 @@ func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
 	if err := p.holdShort(ctx); err != nil {
 		return 0, err
 	}
-	found := func(t transaction) bool { return p.census.entry(t).flags&wasFound != 0 }
-	doubted := slices.DeleteFunc(slices.Collect(p.wroteOutside()), found)
-	if len(doubted) > 0 && !p.othersGone {
-		when := periodOf(slices.Values(doubted), period{})
+	doubted := func(yield func(transaction) bool) {
+		for t := range p.wroteOutside() {
+			if p.census.entry(t).flags&wasFound == 0 && !yield(t) {
+				return
+			}
+		}
+	}
+	if when := periodOf(doubted, period{}); when.last != 0 && !p.othersGone {
 		err := p.search(ctx, when)
 		if p.othersGone = pb.Is(err, pb.Code_TOO_OLD); p.othersGone { // the pinned keys can still tell where some wrote
 			err = p.searchIn(ctx, p.pinned(), when)
@@ -88,13 +91,14 @@ func (p *Plan) checkOthers(ctx context.Context) (unchecked uint64, _ error) {
 			return 0, err
 		}
 	}
-	if doubted = slices.DeleteFunc(doubted, found); p.othersGone {
-		return uint64(len(doubted)), nil
+	for t := range doubted {
+		if p.othersGone {
+			unchecked++
+		} else {
+			p.census.complete(t)
+		}
 	}
-	for _, t := range doubted {
-		p.census.complete(t)
-	}
-	return 0, nil
+	return unchecked, nil
 }
 
 // mayLackErasedWrites reports whether an erasure may have deleted some writes of the plan's transactions. As a rule

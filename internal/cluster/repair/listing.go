@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -13,14 +12,15 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // listing is what a plan needs to list its transactions. Each page asks only the ranges that its own transactions wrote in,
 // and those read only their keys, so all the pages together go over the listed writes once.
 type listing struct {
 	// listed and exceptions are in commit order.
-	listed     []transaction
-	exceptions []uint32
+	listed     spill.List[transaction]
+	exceptions spill.List[node]
 	// marked has in order the ledgers with adds that build on others, and the long ones in which nothing does.
 	marked []*ledger
 }
@@ -31,18 +31,22 @@ func (p *Plan) list() *listing {
 	if p.listing != nil {
 		return p.listing
 	}
-	l := &listing{exceptions: slices.SortedFunc(p.exceptions.all(), func(a, b uint32) int {
-		return inCommitOrder(p.nodes.at(a).transaction, p.nodes.at(b).transaction)
-	})}
-	if p.cuts {
-		if l.listed = slices.Collect(maps.Keys(p.fates)); p.account.Outside > 0 {
-			l.listed = slices.AppendSeq(l.listed, p.wroteOutside())
+	l := &listing{listed: spill.Make[transaction](p.tables, 0), exceptions: spill.Make[node](p.tables, 0)}
+	exceptions := func(yield func(node) bool) {
+		for n := range p.exceptions.all() {
+			if !yield(p.node(n)) {
+				return
+			}
 		}
-		slices.SortFunc(l.listed, inCommitOrder)
-		l.listed = slices.Compact(l.listed)
-	} else {
-		for _, n := range l.exceptions {
-			l.listed = append(l.listed, p.nodes.at(n).transaction)
+	}
+	for n := range sorted(p, exceptions, func(a, b node) int { return inCommitOrder(a.transaction, b.transaction) }) {
+		if l.exceptions.Push(n); !p.cuts {
+			l.listed.Push(n.transaction)
+		}
+	}
+	if p.cuts {
+		for t := range sorted(p, func(yield func(transaction) bool) { eachCutOrKept(p, yield) }, inCommitOrder) {
+			l.listed.Push(t)
 		}
 	}
 	l.marked = slices.DeleteFunc(slices.Clone(p.kept), func(l *ledger) bool { return len(l.marks) == 0 && (l.put || !l.long) })
@@ -51,16 +55,31 @@ func (p *Plan) list() *listing {
 	return l
 }
 
-// Transactions returns a page of the transactions that are kept, discarded or cut, and whether more follow.
-func (p *Plan) Transactions(ctx context.Context, q *pb.TransactionsQuery) (page []*pb.Transaction, more bool, err error) {
-	rest := p.list().listed
-	rest = rest[min(q.GetSkip(), uint64(len(rest))):]
-	for n := min(uint64(len(rest)), cmp.Or(q.GetLimit(), p.env.ListingLength), p.env.ListingLength); n > 0; n /= 2 {
-		if page, err = p.withWrites(ctx, rest[:n]); !errors.Is(err, errEnough) {
-			return page, len(page) < len(rest), err
+// eachCutOrKept yields those of a rewind that cuts, some of them twice.
+func eachCutOrKept(p *Plan, yield func(transaction) bool) {
+	for t := range p.fates.all() {
+		if !yield(t) {
+			return
 		}
 	}
-	return nil, false, nil
+	if p.account.Outside > 0 {
+		p.wroteOutside()(yield)
+	}
+}
+
+// Transactions returns a page of the transactions that are kept, discarded or cut, and whether more follow.
+func (p *Plan) Transactions(ctx context.Context, q *pb.TransactionsQuery) (page []*pb.Transaction, more bool, err error) {
+	listed := &p.list().listed
+	skip := min(q.GetSkip(), uint64(listed.Len()))
+	rest := uint64(listed.Len()) - skip
+	next := make([]transaction, min(rest, cmp.Or(q.GetLimit(), p.env.ListingLength), p.env.ListingLength))
+	listed.Read(int(skip), next)
+	for ; len(next) > 0 && tablesFailed(p) == nil; next = next[:len(next)/2] {
+		if page, err = p.withWrites(ctx, next); !errors.Is(err, errEnough) {
+			return page, uint64(len(page)) < rest, cmp.Or(tablesFailed(p), err)
+		}
+	}
+	return nil, false, tablesFailed(p)
 }
 
 // named is a transaction that a page lists, or else an exception that the ranges must know of.
@@ -72,10 +91,10 @@ type named struct {
 // whereToList returns what the parts of the spans, and those of the keys left, must be told to list some transactions.
 // The exceptions are those of the same time, and for each the one that made it so, which may be its cause.
 func (p *Plan) whereToList(ctx context.Context, page []transaction) (switched, left *atlas[named], err error) {
-	more := new(whereabouts)
+	more := &whereabouts{prints: new(spill.List[uint32])}
 	// One that is cut by a write elsewhere is no exception, and has not been noted. Those that have may not have been sought in the left keys.
 	if p.account.Cut > 0 || len(p.leftParts) > 0 {
-		if more, err = p.lookUp(ctx, page, true, func(entry) {}); err != nil {
+		if err = p.lookUp(ctx, page, true, more, func(entry) {}); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -89,18 +108,18 @@ func (p *Plan) whereToList(ctx context.Context, page []transaction) (switched, l
 	for _, t := range page {
 		name(t, false)
 	}
-	exceptions := p.list().exceptions
-	for _, n := range exceptions[sort.Search(len(exceptions), func(i int) bool { return p.nodes.at(exceptions[i]).at >= page[0].at }):] {
-		node := p.nodes.at(n)
+	exceptions := &p.list().exceptions
+	for i := sort.Search(exceptions.Len(), func(i int) bool { return exceptions.Get(i).at >= page[0].at }); i < exceptions.Len(); i++ {
+		node := exceptions.Get(i)
 		if node.at > page[len(page)-1].at {
 			break
 		}
 		if name(node.transaction, true); node.by != root {
-			name(p.nodes.at(node.by).transaction, true)
+			name(p.node(node.by).transaction, true)
 		}
 	}
 	where := func(parts []*part) *atlas[named] {
-		return newAtlas(sift(p.env.Runtime, parts, allWrites, s, func(list []named, print uint32) []named { return append(list, all[print]...) }))
+		return sift(p, parts, allWrites, s, func(list []named, print uint32) []named { return append(list, all[print]...) })
 	}
 	return where(slices.Concat(p.parts, more.parts)), where(slices.Concat(p.leftParts, more.leftParts)), nil
 }
@@ -135,6 +154,8 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 	if err != nil {
 		return nil, err
 	}
+	defer switched.free()
+	defer left.free()
 	wanted := func(a *atlas[named], spans []*pb.Span) [][]*pb.Span {
 		return slices.DeleteFunc(a.stretches(spans, math.MaxInt), func(stretch []*pb.Span) bool {
 			return !slices.ContainsFunc(a.within(keys.Hull(stretch)), func(n named) bool { return !n.exception })
@@ -167,11 +188,11 @@ func (p *Plan) withWrites(ctx context.Context, listed []transaction) ([]*pb.Tran
 		if t.at > last {
 			break
 		}
-		standing, stays := p.fates[t]
+		standing := p.fates.of(t)
 		fate := standing.fate
 		if p.discards() {
 			fate = pb.Transaction_DISCARDED
-		} else if p.cuts && !stays {
+		} else if p.cuts && !standing.listed() {
 			fate = pb.Transaction_CUT
 		}
 		page = append(page, &pb.Transaction{At: t.at, Fate: fate, LeftGone: p.leftGone.Load(), Writes: inKeyOrder(byTxn[transaction{t.txn &^ chain.Returning, t.at}])})

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -62,17 +63,18 @@ func (e *Env) Charge(bytes int64) (fits bool) {
 // recharge counts what a plan has grown by, and returns once it may go on. Only one that is too large by itself is refused for good.
 func (p *Plan) recharge(ctx context.Context) error {
 	p.mu.Lock()
-	held := p.census.bytes() + p.graph.bytes() + p.ledgers.bytes + p.located + int64(len(p.fates)*standingBytes)
-	grown := held - p.held
+	held := p.tables.Bytes() + p.graph.bytes() + p.ledgers.bytes + p.located
+	grown, full := held-p.held, p.full()
 	p.held = held
 	p.mu.Unlock()
-	e, limit := p.env, min(p.env.Memory, maxMemory)
+	e, limit := p.env, p.env.Memory
 	if e.used.Add(grown) > limit && e.Reclaim != nil {
 		e.Reclaim()
 	}
-	if e.trimCache(); held > limit {
-		return pb.Errorf(pb.Code_LIMIT, "the rewind concerns more transactions than fit in the %s that a node has for plans: "+
-			"take it in parts, by time or by span, or give the nodes more memory", text.Bytes(uint64(limit)))
+	if e.trimCache(); held > limit || full {
+		return tooLarge(p)
+	} else if err := tablesFailed(p); err != nil {
+		return err
 	}
 	for began := e.Runtime.Mono(); grown > 0; {
 		place, length := e.reading.place(p)
@@ -89,6 +91,18 @@ func (p *Plan) recharge(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// tooLarge is the refusal of a plan that does not fit by itself.
+func tooLarge(p *Plan) error {
+	advice := "give the nodes more memory"
+	if p.Rule.GetUndoes() == 0 {
+		advice = "take it in parts, by time or by span, or " + advice
+	}
+	if p.tables.Overflowed() {
+		advice = fmt.Sprintf("free some space on the disk of node %d, or %s", p.env.Node, advice)
+	}
+	return pb.Errorf(pb.Code_LIMIT, "the rewind concerns more transactions than fit in the %s that a node has for plans: %s", text.Bytes(uint64(p.env.Memory)), advice)
 }
 
 // maxRuleBytes bounds what a rewind's fences log in all. Each holds the whole rule, and traffic waits until every one is in place.

@@ -70,7 +70,7 @@ func (p *Plan) countOutside(ctx context.Context) error {
 	a := p.account
 	a.Outside = p.census.others().leaving // none is an exception, so all are taken back
 	for t := range p.wroteOutside() {
-		if _, listed := p.fates[t]; p.cuts && !listed {
+		if p.cuts && !p.fates.of(t).listed() {
 			a.Undone, a.Cut = a.Undone-1, a.Cut+1
 		}
 		a.Outside++

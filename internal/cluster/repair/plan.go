@@ -15,7 +15,7 @@
 // Later writes only add to the graph, so a plan follows live traffic at the cost of that traffic, and the last
 // step, inside the rewind's fence, is short however large the damage is.
 //
-// A plan lives in one node's memory, and grows with its exceptions. What would grow with the rewind is in many nodes' caches.
+// A plan lives on one node, and what grows with its exceptions goes to that node's disk. What would grow with the rewind is in many nodes' caches.
 // It depends only on history, so any node can make it again.
 package repair
 
@@ -33,6 +33,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/route"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // Router reaches the ranges. *route.Router is one.
@@ -69,6 +70,8 @@ type Env struct {
 	// Memory bounds the plans together, in bytes. Reclaim, if set, is asked to close some before one fails for lack of it.
 	Memory  int64
 	Reclaim func()
+	// Disk, if set, takes the tables and the caches that do not fit.
+	Disk spill.Disk
 	// Spawn, if set, starts a task that ends with the node.
 	Spawn func(task func(context.Context))
 	Limits
@@ -115,6 +118,9 @@ type Limits struct {
 	// CacheBytes bounds the node's cache, however much memory there is. CacheLife is how long that keeps a round that nobody asks about.
 	CacheBytes int64
 	CacheLife  time.Duration
+	// TableBytes bounds a plan's tables in memory and BatchLength its batches, however much memory there is: see tables.go.
+	TableBytes, BatchLength int64
+	Geometry                spill.Geometry
 }
 
 // NodeLimits are a real node's. With SmallLimits, the little data of a simulation or a test reaches them all.
@@ -123,11 +129,12 @@ var (
 		PieceBytes: 256 << 10, ListingLength: 8192, ListingBytes: 12 << 20, MaxUntold: 10_000, FewRanges: 512,
 		CensusWrites: 1024, GivenBytes: 1 << 30, SliceWrites: 64 << 10, LookUps: 16 << 10, SparseRatio: 32, Suspects: 64 << 10,
 		SlowReading: 3 * time.Second, CacheBytes: math.MaxInt64, CacheLife: 10 * time.Minute,
+		TableBytes: math.MaxInt64, BatchLength: math.MaxInt64, Geometry: spill.Usual,
 	}
 	SmallLimits = Limits{
 		PieceBytes: 32, ListingLength: 16, ListingBytes: 1 << 10, MaxUntold: 4, FewRanges: 3,
 		CensusWrites: 2, GivenBytes: 240, SliceWrites: 4, LookUps: 2, SparseRatio: 1, Suspects: 12,
-		CacheBytes: 8 << 10, CacheLife: 3 * time.Second,
+		CacheBytes: 8 << 10, CacheLife: 3 * time.Second, TableBytes: 1 << 10, BatchLength: 12, Geometry: spill.Tiny,
 	}
 )
 
@@ -137,6 +144,7 @@ func (l Limits) Thinned() Limits {
 	l.FewRanges, l.LookUps, l.SparseRatio = small.FewRanges, small.LookUps, small.SparseRatio
 	l.CensusWrites, l.GivenBytes, l.SliceWrites = small.CensusWrites, small.GivenBytes, small.SliceWrites
 	l.SlowReading, l.CacheLife = small.SlowReading, small.CacheLife
+	l.TableBytes = small.TableBytes
 	return l
 }
 
@@ -192,6 +200,9 @@ type knowledge struct {
 	holder sched.Mutex
 
 	mu sync.Mutex
+	// tables has the lists of all that follows. prints is the one that the parts share.
+	tables *spill.Store
+	prints spill.List[uint32]
 	// round is set while one is being read.
 	round  *round
 	census census
@@ -213,7 +224,7 @@ type knowledge struct {
 	// exceptions, account and fates are as of the last Solve. If the rewind cuts, fates has the transactions that stay, whole or in part.
 	exceptions bitset
 	account    *pb.Account
-	fates      map[transaction]standing
+	fates      fates
 	cutting    cutting
 	described
 	staging
@@ -235,19 +246,22 @@ func newPlan(env *Env, spec Spec, summarizes bool) *Plan {
 // begin readies a plan that has only its spec.
 func begin(p *Plan, summarizes bool) {
 	p.read, p.holder = []Reading{{Spans: p.Spans}}, sched.NewMutex(p.env.Runtime)
-	p.census.init()
-	if p.init(p.Rule.ByKey()); summarizes {
+	p.tables = p.env.newTables()
+	p.prints = spill.Make[uint32](p.tables, 0)
+	p.census.init(p.tables)
+	if p.init(p.tables, p.Rule.ByKey()); summarizes {
 		p.summary = new(rows.Sum)
 	}
 }
 
-// Close gives the plan's memory back.
+// Close gives the plan's memory and its file back.
 func (p *Plan) Close() {
 	p.abandon()
 	release(p)
 }
 
 func release(p *Plan) {
+	p.tables.Close()
 	p.env.used.Add(-p.held)
 	p.held = 0
 }

@@ -131,9 +131,7 @@ func (p *Plan) keepAlone(part *part, counted bool) {
 
 func (p *Plan) addPrints(part *part, prints []uint32) {
 	if p.Rule.Selective() {
-		p.located -= int64(4 * cap(part.prints))
-		part.prints = append(part.prints, prints...)
-		p.located += int64(4 * cap(part.prints))
+		p.located += part.prints.add(&p.prints, prints)
 	}
 }
 
@@ -233,7 +231,7 @@ func (e *Env) sliceWrites(writes uint64, pages, nodes int) uint64 {
 
 // mostSliceWrites bounds a slice by the memory of the node that counts it, which is taken to be like this one.
 func (e *Env) mostSliceWrites() uint64 {
-	const memoryForAWrite, mostGrowth = 256, 32
+	const memoryForAWrite, mostGrowth = 1024, 32
 	return min(max(uint64(e.Memory)/memoryForAWrite, e.SliceWrites), mostGrowth*e.SliceWrites)
 }
 
@@ -293,7 +291,7 @@ func (r *round) cut(parts []*part, writes uint64, n int) (cut []*slice) {
 			upTo = samples[i*len(samples)/n]
 		}
 		if upTo = min(upTo, r.at); upTo > after {
-			cut, after = append(cut, &slice{after: after, upTo: upTo, table: new(table), round: r, writes: writes / uint64(n)}), upTo
+			cut, after = append(cut, &slice{after: after, upTo: upTo, round: r, writes: writes / uint64(n)}), upTo
 		}
 	}
 	return cut

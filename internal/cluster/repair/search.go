@@ -100,7 +100,7 @@ func (p *Plan) takeBack(t *pb.Transaction) (changed bool) {
 	}
 	cut := versions < t.Writes[0].Count
 	if whole := (transaction{txn, t.At}); p.Rule.Selective() { // the plan has also seen the writes that no listing may show
-		cut = p.cuts && (p.fates[whole].fate == pb.Transaction_CUT || p.census.entry(whole).short())
+		cut = p.cuts && (p.fates.of(whole).fate == pb.Transaction_CUT || p.census.entry(whole).short())
 	}
 	if cut {
 		t.Fate = pb.Transaction_CUT

@@ -59,26 +59,6 @@ func (b bitset) without(other bitset) bitset {
 	return result
 }
 
-// list is a slice that grows without being copied, which would double the plan's memory for a moment.
-type list[T any] struct {
-	chunks [][]T
-	len    int
-}
-
-const chunkLen = 1 << 16
-
-func (l *list[T]) at(i uint32) *T { return &l.chunks[i/chunkLen][i%chunkLen] }
-
-func (l *list[T]) push(item T) uint32 {
-	if l.len%chunkLen == 0 {
-		l.chunks = append(l.chunks, make([]T, 0, min(l.len, chunkLen)))
-	}
-	last := &l.chunks[len(l.chunks)-1]
-	*last = append(*last, item)
-	l.len++
-	return uint32(l.len - 1)
-}
-
 // prefixes numbers the prefixes that advice may name, from 1. Those past the limit get 0.
 type prefixes struct {
 	names   [][]byte

@@ -1,12 +1,15 @@
 package repair
 
 import (
+	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // A slice is counted for one of three reasons:
@@ -85,6 +88,9 @@ type whereabouts struct {
 	parts, leftParts []*part
 	// bySpan finds those of each kind, since every slice reports the same ranges.
 	bySpan map[place]*part
+	// prints is the list that they share, and bytes their own size.
+	prints *spill.List[uint32]
+	bytes  int64
 }
 
 type place struct {
@@ -111,14 +117,14 @@ func (w *whereabouts) add(t *task, finds []*pb.SliceCount_Find) error {
 		where := place{string(span.Start), string(span.End), from.tally}
 		found := w.bySpan[where]
 		if found == nil {
-			found = &part{span: span.CloneVT()}
+			found, w.bytes = &part{span: span.CloneVT()}, w.bytes+partBytes
 			if w.bySpan[where] = found; where.left {
 				w.leftParts = append(w.leftParts, found)
 			} else {
 				w.parts = append(w.parts, found)
 			}
 		}
-		found.prints = append(found.prints, find.Prints...)
+		w.bytes += found.prints.add(w.prints, find.Prints)
 	}
 	return nil
 }
@@ -150,25 +156,21 @@ func helpersFor(tasks []*task) []uint32 {
 
 // keep adds some whereabouts to the plan's parts.
 func (p *Plan) keep(ctx context.Context, where *whereabouts) error {
-	for _, part := range slices.Concat(where.parts, where.leftParts) {
-		p.located += int64(4*cap(part.prints) + partBytes)
-	}
+	p.located += where.bytes
 	p.parts, p.leftParts = append(p.parts, where.parts...), append(p.leftParts, where.leftParts...)
 	return p.recharge(ctx)
 }
 
-// unnoted returns the transactions of those of some nodes that have not been noted, in commit order, and takes them to be noted now.
-func (p *Plan) unnoted(nodes bitset) (txns []transaction) {
+// unnoted yields the transactions of those of some nodes that have not been noted, in commit order, and takes them to be noted now.
+func (p *Plan) unnoted(nodes bitset) iter.Seq[transaction] {
 	p.noted = append(p.noted, make(bitset, max(len(nodes)-len(p.noted), 0))...)
-	nodes = nodes.without(p.noted)
-	txns = make([]transaction, 0, nodes.count())
-	for n := range nodes.all() {
-		if p.noted.set(n, true); n != root {
-			txns = append(txns, p.transactionOf(n))
+	return sorted(p, func(yield func(transaction) bool) {
+		for n := range nodes.without(p.noted).all() {
+			if p.noted.set(n, true); n != root && !yield(p.transactionOf(n)) {
+				return
+			}
 		}
-	}
-	slices.SortFunc(txns, inCommitOrder)
-	return slices.Compact(txns)
+	}, inCommitOrder)
 }
 
 // cutAt divides transactions, which are in commit order, into those up to a timestamp and the rest.
@@ -184,27 +186,31 @@ func cutAt(txns []transaction, at int64) (upTo, after []transaction) {
 
 // sumSlices counts the slices of a round that has just ended.
 func (p *Plan) sumSlices(ctx context.Context, r *round, cut []*slice) error {
-	earlier, wanted := cutAt(p.unnoted(p.firm), r.since)
+	var earlier, wanted []transaction
+	if fresh := p.firm.without(p.noted); fresh.count() <= uint64(p.env.batchLength()) { // or Solve looks them up, a batch at a time
+		earlier, wanted = cutAt(slices.Collect(p.unnoted(fresh)), r.since)
+	}
 	tasks := make([]*task, len(cut))
 	for i := range cut {
 		tasks[i] = (&task{slices: cut[i : i+1], cache: r.caches}).prepare()
 		tasks[i].wanted, wanted = cutAt(wanted, cut[i].upTo)
 	}
-	var where whereabouts
+	where := whereabouts{prints: &p.prints}
 	err := p.runTasks(ctx, tasks, &where, func(t *task, count *pb.SliceCount) {
 		s := t.slices[0]
 		s.totals = totals{concerned: count.Concerned, returning: count.Returning, uncounted: periodFrom(count.Uncounted)}
 		s.others = &others{count.Short, count.ShortLeaving, periodFrom(count.WhenShort), periodFrom(count.WhenShortLeaving)}
-		s.reserve(len(count.Entries) / entryBytes)
 		for e := range unpackEntries(count.Entries) {
-			s.put(e)
+			if needs(p, e) {
+				s.put(e)
+			}
 		}
 	})
 	if err == nil {
 		err = p.keep(ctx, &where)
 	}
 	if err == nil {
-		err = p.noteTransactions(ctx, earlier)
+		err = p.noteTransactions(ctx, slices.Values(earlier))
 	}
 	if err != nil || p.census.totals().uncounted.last == 0 {
 		return err
@@ -217,33 +223,51 @@ func (p *Plan) note(ctx context.Context, nodes bitset) error {
 	return p.noteTransactions(ctx, p.unnoted(nodes))
 }
 
-func (p *Plan) noteTransactions(ctx context.Context, txns []transaction) error {
-	where, err := p.lookUp(ctx, txns, false, func(e entry) {
-		s := p.census.sliceAt(e.at)
-		if s.others == nil || s.get(e.transaction) != nil {
-			return
+func (p *Plan) noteTransactions(ctx context.Context, txns iter.Seq[transaction]) error {
+	where, take := &whereabouts{prints: &p.prints}, func(e entry) { enter(p, e) }
+	var batch []transaction
+	for t := range txns {
+		if batch = append(batch, t); len(batch) < p.env.batchLength() {
+			continue
+		} else if err := cmp.Or(tablesFailed(p), p.lookUp(ctx, batch, false, where, take)); err != nil {
+			return err
 		}
-		if s.others.short == 0 { // it was whole when the slice was summed, though the left keys may have been spared now
-			e.missing = 0
-		} else if e.short() {
-			s.others.take(e)
-		}
-		s.put(e)
-	})
-	if err != nil {
+		batch = batch[:0]
+	}
+	if err := p.lookUp(ctx, batch, false, where, take); err != nil {
 		return err
 	}
 	return p.keep(ctx, where)
 }
 
+// enter gives the census the entry of an exception that has been looked up, unless it has one.
+func enter(p *Plan, e entry) {
+	s := p.census.sliceAt(e.at)
+	if s.others == nil || s.get(e.transaction).at != 0 {
+		return
+	}
+	if s.others.short == 0 { // it was whole when the slice was summed, though the left keys may have been spared now
+		e.missing = 0
+	} else if e.short() {
+		s.others.take(e)
+	}
+	if needs(p, e) {
+		s.put(e)
+	}
+}
+
+// needs reports whether a summed slice must have an exception's entry. Of a whole transaction, an undo asks only how much it cuts.
+func needs(p *Plan, e entry) bool {
+	return p.Rule.GetUndoes() == 0 || p.cuts || p.discards() || e.short() || e.flags&(isSummed|isUncounted) != 0
+}
+
 // lookUp finds those of some transactions, which are in commit order, of which the plan has not kept every fingerprint.
 // Unless it is for a listing, it needs the left keys only to tell whether a transaction is whole. They may be down.
-func (p *Plan) lookUp(ctx context.Context, txns []transaction, lists bool, take func(entry)) (*whereabouts, error) {
-	where := new(whereabouts)
+func (p *Plan) lookUp(ctx context.Context, txns []transaction, lists bool, where *whereabouts, take func(entry)) error {
 	tasks, cached := p.lookUpTasks(txns, lists)
 	lost, err := askCaches(ctx, p, cached, where, take)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for tasks = append(tasks, lost...); len(tasks) > 0; {
 		n := 1
@@ -256,10 +280,10 @@ func (p *Plan) lookUp(ctx context.Context, txns []transaction, lists bool, take 
 			}
 		})
 		if tasks = tasks[n:]; err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return where, nil
+	return nil
 }
 
 // lookUpTasks puts together the slices that have few of some transactions. One that has many is read whole.
@@ -315,7 +339,9 @@ func (p *Plan) hold(ctx context.Context, wanted func(*slice) bool) error {
 			if summed[i].round.summedWhole {
 				c.table.concerned, c.table.returning = 0, 0
 			}
+			c.table.compact(p.tables)
 			p.mu.Lock()
+			summed[i].entries.Free()
 			summed[i].table, summed[i].others = c.table, nil
 			p.mu.Unlock()
 			return p.recharge(ctx)

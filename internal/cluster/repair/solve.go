@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -22,7 +23,10 @@ const (
 
 // Solve works out the exceptions and the account, as of what has been read.
 func (p *Plan) Solve(ctx context.Context) error {
-	return inStep(ctx, p, func(ctx context.Context) error { return solve(ctx, p) })
+	return inStep(ctx, p, func(ctx context.Context) error {
+		err := solve(ctx, p)
+		return cmp.Or(tablesFailed(p), err)
+	})
 }
 
 func solve(ctx context.Context, p *Plan) error {
@@ -35,6 +39,7 @@ func solve(ctx context.Context, p *Plan) error {
 		return err
 	}
 	p.scratch = ledger{} // a long chain may have made it large
+	p.freeDescribed()
 	p.account, p.described, p.unchecked = &pb.Account{Ruled: p.rulings.heeded}, described{}, 0
 	holding, err := p.findExceptions()
 	if err != nil {
@@ -188,64 +193,11 @@ func (p *Plan) holdCut(ctx context.Context) error {
 	return p.hold(ctx, func(s *slice) bool { return s.others.short > 0 })
 }
 
-// standing is the fate of a transaction, and how many of its writes stay.
-type standing struct {
-	fate    pb.Transaction_Fate
-	staying uint32
-}
-
-// standingBytes is about what one takes in a map.
-const standingBytes = 40
-
-// cutting is what findCuts has worked out, for the exceptions in counted.
-type cutting struct {
-	counted bitset
-	// totals counts the transactions of each fate.
-	totals map[pb.Transaction_Fate]uint64
-	// torn are the transactions that countTorn has since added to the fates.
-	torn []transaction
-}
-
-// findCuts goes from the writes that stay to their transactions. An undo switches no write that was made after its first reading,
-// so it takes only the exceptions that have changed. It may have millions, and is solved inside its fence too.
-func (p *Plan) findCuts() {
-	c := &p.cutting
-	if p.fates == nil || p.Rule.Undoes == 0 {
-		*c = cutting{totals: make(map[pb.Transaction_Fate]uint64)}
-		p.fates = make(map[transaction]standing)
-	}
-	for _, t := range c.torn {
-		delete(p.fates, t)
-	}
-	for n := range p.exceptions.xor(c.counted).all() {
-		t := p.transactionOf(n)
-		was := p.fates[t]
-		writes := was.staying
-		if writes > 0 {
-			c.totals[was.fate]--
-		}
-		if p.exceptions.has(n) {
-			writes++
-		} else if writes--; writes == 0 {
-			delete(p.fates, t)
-			continue
-		}
-		fate := pb.Transaction_CUT
-		if writes == p.census.switches(t) {
-			fate = pb.Transaction_KEPT
-		}
-		p.fates[t] = standing{fate, writes}
-		c.totals[fate]++
-	}
-	c.counted, c.torn = p.exceptions, nil
-	p.account.Kept, p.account.Cut = c.totals[pb.Transaction_KEPT], c.totals[pb.Transaction_CUT]
-}
-
 // goes reports whether a rewind that is no undo takes back any of a transaction that it concerns.
 func (p *Plan) goes(t transaction) bool {
 	if p.cuts {
-		s, listed := p.fates[t]
-		return !listed || s.fate == pb.Transaction_CUT
+		s := p.fates.of(t)
+		return !s.listed() || s.fate == pb.Transaction_CUT
 	}
 	n, _ := p.find(t)
 	if p.discards() {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // staging is what the ranges have been told in one attempt at the rewind.
@@ -40,22 +42,17 @@ func (p *Plan) Unsolved() uint64 { return p.firm.without(p.exceptions).count() -
 
 // news is what the ranges have yet to be told, but for their shares of a list.
 type news struct {
-	nodes  []sifted[named]
+	nodes  *atlas[named]
 	values []*ledger
 }
 
 func (p *Plan) news() news {
-	// A part that is new has been told nothing.
-	untold := append(p.nodesOf(p.parts[:p.toldParts], allWrites, p.exceptions.xor(p.told)), p.nodesOf(p.parts[p.toldParts:], allWrites, p.exceptions)...)
-	nodes := make([]sifted[named], len(untold))
-	for i, part := range untold {
-		nodes[i] = sifted[named]{part.span, make([]named, len(part.found))}
-		for j, n := range part.found {
-			nodes[i].found[j] = named{p.nodes.at(n).transaction, p.exceptions.has(n)}
-		}
+	sift := func(parts []*part, among bitset) []sifted[named] {
+		return siftNodes(p, parts, allWrites, among, func(n uint32) named { return named{p.node(n).transaction, p.exceptions.has(n)} }).parts
 	}
+	// A part that is new has been told nothing.
 	return news{
-		nodes: nodes,
+		nodes: newAtlas(slices.Concat(sift(p.parts[:p.toldParts], p.exceptions.xor(p.told)), sift(p.parts[p.toldParts:], p.exceptions))),
 		values: slices.DeleteFunc(slices.Clone(p.sortedLong()), func(l *ledger) bool {
 			return l.staged != nil && l.staged.Switched == l.result.Switched && l.staged.From == l.result.From && l.staged.Number == l.result.Number
 		}),
@@ -65,26 +62,46 @@ func (p *Plan) news() news {
 // divide passes send each range's pieces of some news, from many tasks at once.
 func (p *Plan) divide(ctx context.Context, n news, send func(ctx context.Context, hull *pb.Span, pieces []*pb.Exceptions) error) error {
 	var spans []*pb.Span
-	for _, part := range n.nodes {
+	for _, part := range n.nodes.parts {
 		spans = append(spans, part.span)
 	}
 	for _, l := range n.values {
 		spans = append(spans, keys.Point(l.key))
 	}
-	nodes := newAtlas(n.nodes)
-	return p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), p.env.stagers(), func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
+	width, length := p.env.stagers(), p.env.batchLength()
+	if n.nodes.size() > length {
+		width, length = p.env.heavyWidth(), p.env.heavyLength()
+	}
+	inAPiece := p.env.PieceBytes / chain.ExceptionBytes
+	atOnce := inAPiece * max(length/inAPiece, 2)
+	return p.env.Router.Each(ctx, keys.Common(p.Spans, keys.Normalize(spans)), width, func(ctx context.Context, _ *pb.Range, spans []*pb.Span) error {
 		hull := keys.Hull(spans)
 		var added, withdrawn []chain.Exception
-		for _, n := range nodes.within(hull) {
+		flush := func(values []*ledger) error {
+			pieces := p.env.pieces(added, withdrawn, values)
+			if added, withdrawn = added[:0], withdrawn[:0]; tablesFailed(p) != nil {
+				return tablesFailed(p)
+			}
+			return send(ctx, hull, pieces)
+		}
+		for n := range spill.Sorted(p.tables, n.nodes.each(hull), length, inPieceOrder) {
+			if len(added)+len(withdrawn) == atOnce {
+				if err := flush(nil); err != nil {
+					return err
+				}
+			}
 			if n.exception {
 				added = append(added, n.transaction.exception())
 			} else {
 				withdrawn = append(withdrawn, n.transaction.exception())
 			}
 		}
-		return send(ctx, hull, p.env.pieces(chain.Sort(added), chain.Sort(withdrawn), within(n.values, hull)))
+		return flush(within(n.values, hull))
 	})
 }
+
+// inPieceOrder is the order of chain.Sort.
+func inPieceOrder(a, b named) int { return cmp.Or(cmp.Compare(a.txn, b.txn), cmp.Compare(a.at, b.at)) }
 
 // Stage has each range log what has changed for it since it was last told, if anything has. attempt gives the pieces their job, attempt and expiry.
 // After an error the plan is still good, but the attempt is not.
@@ -101,7 +118,10 @@ func (p *Plan) PrepareStage(attempt *pb.Stage) (stage func(context.Context) erro
 		l.staged, n.values[i] = l.result, &ledger{key: l.key, result: l.result}
 	}
 	return func(ctx context.Context) error {
-		if len(n.nodes)+len(n.values)+len(unshared) > 0 && p.Begin != nil {
+		defer n.nodes.free()
+		if err := tablesFailed(p); err != nil {
+			return err
+		} else if len(n.nodes.parts)+len(n.values)+len(unshared) > 0 && p.Begin != nil {
 			if err := p.Begin(ctx); err != nil {
 				return err
 			}

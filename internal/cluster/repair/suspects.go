@@ -21,6 +21,9 @@ import (
 // mostReadings is how many a plan makes before it reads every key instead.
 const mostReadings = 6
 
+// mostUnsuspected bounds the timestamps that one reading adds. With so many, the plan reads every key anyway.
+const mostUnsuspected = 1 << 20
+
 // outward is what a plan knows of the transactions that it has not read.
 type outward struct {
 	// suspects is nil unless the plan has grown outward.
@@ -51,7 +54,7 @@ func (o *outward) unsuspected(g *graph, exceptions bitset) (times []int64) {
 		return nil
 	}
 	for n := range exceptions.all() {
-		if at := g.nodes.at(n).at; !o.suspects.Has(at) && !o.whole.has(n) {
+		if at := g.node(n).at; !o.suspects.Has(at) && !o.whole.has(n) && len(times) < mostUnsuspected {
 			times = append(times, at)
 		}
 	}
@@ -73,8 +76,8 @@ func growOutward(ctx context.Context, p *Plan, at int64) error {
 			return err
 		}
 		found := p.outward.unsuspected(&p.graph, p.exceptions)
-		if len(found) == 0 {
-			return nil
+		if err := tablesFailed(p); err != nil || len(found) == 0 {
+			return err
 		}
 		times = slices.Compact(slices.Sorted(slices.Values(append(found, times...))))
 		summarizes := p.summary != nil

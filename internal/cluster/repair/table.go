@@ -10,18 +10,20 @@ import (
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
-// table counts some transactions, and the writes that have been seen of each. It is an open hash table, in which an entry
-// without a timestamp is free, and it has no pointer for the garbage collector to follow. Only take locks it.
+// table counts some transactions, and the writes that have been seen of each. Only take locks it.
 type table struct {
-	mu      sync.Mutex
-	entries []entry
-	used    int
+	mu sync.Mutex
+	slots
 	totals
 	// fetched keeps the compiler from dropping the loads that fetch ahead.
 	fetched int64
 }
+
+// newTable returns one that can spill to a store. The zero table stays in memory.
+func newTable(s *spill.Store) *table { return &table{slots: slots{entries: spill.Make[entry](s, 0)}} }
 
 type entry struct {
 	transaction
@@ -48,16 +50,16 @@ const (
 	oneWrite
 )
 
-// short reports whether the rewind concerns a transaction, and has not seen all of it. e is nil for one that the census lacks.
-func (e *entry) short() bool {
-	return e != nil && e.flags&isConcerned != 0 && (e.lacks(e.missing) || e.flags&wasFound != 0)
+// short reports whether the rewind concerns a transaction, and has not seen all of it. It is false of a free entry.
+func (e entry) short() bool {
+	return e.flags&isConcerned != 0 && (e.lacks(e.missing) || e.flags&wasFound != 0)
 }
 
 // lacks reports whether a value of missing would leave any of the transaction unseen.
-func (e *entry) lacks(missing int32) bool { return missing > 0 || missing < 0 && e.flags&isSummed != 0 }
+func (e entry) lacks(missing int32) bool { return missing > 0 || missing < 0 && e.flags&isSummed != 0 }
 
 // appendTo packs an entry for another node, as its four fields in order.
-func (e *entry) appendTo(packed []byte) []byte {
+func (e entry) appendTo(packed []byte) []byte {
 	packed = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(packed, e.txn), uint64(e.at))
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(packed, uint32(e.missing)), e.flags)
 }
@@ -129,7 +131,9 @@ func (t *table) count(writes []chain.Counted) {
 	t.reserve(len(writes))
 	// One look after another would each wait for memory. Loads that do not depend on each other wait once for many.
 	for i := range writes {
-		t.fetched += t.entries[t.home(writes[i].Txn)].at
+		if home := t.home(writes[i].Txn); t.entries.InMemory(home) {
+			t.fetched += t.entries.Get(home).at
+		}
 	}
 	for i := range writes {
 		t.note(&writes[i])
@@ -137,9 +141,9 @@ func (t *table) count(writes []chain.Counted) {
 }
 
 func (t *table) note(w *chain.Counted) {
-	e := t.slot(transaction{w.Txn, w.At})
+	e, slot := t.slot(transaction{w.Txn, w.At})
 	if e.at == 0 {
-		*e, t.used = entry{transaction: transaction{w.Txn, w.At}, missing: max(w.Count, 0) + int32(w.SpanSum)}, t.used+1
+		e, t.used = entry{transaction: transaction{w.Txn, w.At}, missing: max(w.Count, 0) + int32(w.SpanSum)}, t.used+1
 	} else if e.short() {
 		t.short--
 	}
@@ -150,7 +154,8 @@ func (t *table) note(w *chain.Counted) {
 			t.uncounted.include(period{w.At, w.At})
 		}
 		if w.SpanSum != 0 {
-			t.noteSummed(e)
+			e.flags |= isSummed
+			t.noteSummed(e.at)
 		}
 	}
 	if e.missing -= int32(w.Piece); !w.Pass {
@@ -160,81 +165,38 @@ func (t *table) note(w *chain.Counted) {
 	} else if w.Concerned {
 		e.flags |= switchesSpan
 	}
-	if e.short() {
+	if t.entries.Set(slot, e); e.short() {
 		t.short++
 	}
 }
 
-func (t *table) noteSummed(e *entry) {
-	e.flags, t.sums = e.flags|isSummed, t.sums+1
-	t.summed.include(period{e.at, e.at})
+func (t *table) noteSummed(at int64) {
+	t.sums++
+	t.summed.include(period{at, at})
 }
 
 // put adds an entry that was made elsewhere, and that the table lacks. It is counted in concerned already.
 func (t *table) put(made entry) {
-	t.reserve(1)
-	e := t.slot(made.transaction)
-	if *e, t.used = made, t.used+1; e.short() {
+	if t.set(made); made.short() {
 		t.short++
 	}
-	if e.flags&isSummed != 0 {
-		t.noteSummed(e)
+	if made.flags&isSummed != 0 {
+		t.noteSummed(made.at)
 	}
 }
 
-// get returns a transaction's entry, or nil.
-func (t *table) get(txn transaction) *entry {
-	if t.used > 0 {
-		if e := t.slot(txn); e.at != 0 {
-			return e
-		}
-	}
-	return nil
-}
-
-// home returns where the search for a transaction starts. It keeps their order, so growing goes through memory once.
-func (t *table) home(txn uint64) int { return int(uint64(uint32(txn)) * uint64(len(t.entries)) >> 32) }
-
-// slot returns a transaction's entry, or else the free one where it belongs.
-func (t *table) slot(txn transaction) *entry {
-	for i := t.home(txn.txn); ; i++ {
-		if i == len(t.entries) {
-			i = 0
-		}
-		if e := &t.entries[i]; e.at == 0 || e.transaction == txn {
-			return e
-		}
-	}
-}
-
-// reserve makes room for more entries.
-func (t *table) reserve(more int) {
-	const entriesInAPage = 4096 / entryBytes
-	old, needed := t.entries, t.used+more
-	if 5*needed <= 4*len(old) {
-		return
-	}
-	t.entries = make([]entry, needed*7/4+1)
-	for i := 0; i < len(t.entries); i += entriesInAPage { // fresh memory that is read before it is written faults twice
-		t.entries[i].flags = 0
-	}
-	for _, e := range old {
-		if e.at != 0 {
-			*t.slot(e.transaction) = e
-		}
-	}
-}
-
-func (t *table) bytes() int64 { return int64(len(t.entries) * entryBytes) }
-
-// shortEntries yields the entries that are short.
-func (t *table) shortEntries() iter.Seq[*entry] {
-	return func(yield func(*entry) bool) {
-		for i, left := 0, t.short; left > 0; i++ {
-			if e := &t.entries[i]; e.short() {
-				if left--; !yield(e) {
-					return
-				}
+// shortEntries yields the transactions that are short.
+func (t *table) shortEntries() iter.Seq[transaction] {
+	return func(yield func(transaction) bool) {
+		left := t.short
+		for e := range t.entries.All() {
+			if left == 0 {
+				return
+			} else if !e.short() {
+				continue
+			}
+			if left--; !yield(e.transaction) {
+				return
 			}
 		}
 	}

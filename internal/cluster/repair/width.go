@@ -27,3 +27,9 @@ func (e *Env) wideReaders() int { return max(64, e.readers()/widePages) }
 
 // stagers is how many ranges are told something at once. Their answers are small.
 func (e *Env) stagers() int { return max(1024, 2*e.readers()) }
+
+// heavyWidth is how many questions or pieces are under way if each may have as many transactions as a page, and all are more than a batch.
+func (e *Env) heavyWidth() int { return int(max(e.Memory>>24, 2)) }
+
+// heavyLength is how many transactions each of those has in memory.
+func (e *Env) heavyLength() int { return max(e.batchLength()/e.heavyWidth(), 2) }

@@ -96,6 +96,8 @@ func (r *Reader) listChains(w *Walk, spans []*pb.Span) (*writesListing, *indexed
 	most := longestChain(r.engine.options.Memory)
 	if len(w.Only) == 0 {
 		most = spareChanges
+	} else if w.Only[0].Undone && s.Times == nil { // an undo has every seat of the node load all of a range at once
+		most = max(int(r.engine.options.Memory/memoryPerListedChange), spareChanges)
 	}
 	l, err := r.listWrites(spans, floor, w.UpTo, s, false, most)
 	if l != nil && isSparse(l.wanted, l.size) {

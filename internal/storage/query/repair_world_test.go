@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/kinds"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -19,6 +21,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // ledger is a world whose transactions have adds and span deletes, and whose rewinds go through the planner.
@@ -85,7 +88,7 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 		l.names = append(l.names, string(rune('a'+i)))
 		l.keys = append(l.keys, []byte(l.names[i]))
 	}
-	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
+	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Disk: &spill.Folder{FS: vfs.NewMem()}, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
 	if l.env.Records = l; l.IntN(6) > 0 {
 		l.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateNewest)}} }
 	}
