@@ -2990,7 +2990,9 @@ type ChainsQuery struct {
 	// For an undo. It needs cluster version 7.
 	Rulings []*Ruling `protobuf:"bytes,3200,rep,name=rulings,proto3" json:"rulings,omitempty"`
 	// The page also ties each add to the one by which a fix has reversed it: see chain.Tie. It needs cluster version 7.
-	Ties          bool `protobuf:"varint,3201,opt,name=ties,proto3" json:"ties,omitempty"`
+	Ties bool `protobuf:"varint,3201,opt,name=ties,proto3" json:"ties,omitempty"`
+	// The page may leave out the chains that are chain.Dormant. A range that does not know the field sends them.
+	SkipsDormant  bool `protobuf:"varint,4200,opt,name=skips_dormant,json=skipsDormant,proto3" json:"skips_dormant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3210,6 +3212,13 @@ func (x *ChainsQuery) GetRulings() []*Ruling {
 func (x *ChainsQuery) GetTies() bool {
 	if x != nil {
 		return x.Ties
+	}
+	return false
+}
+
+func (x *ChainsQuery) GetSkipsDormant() bool {
+	if x != nil {
+		return x.SkipsDormant
 	}
 	return false
 }
@@ -5134,7 +5143,7 @@ const file_data_proto_rawDesc = "" +
 	"held_after\x18\x04 \x01(\x03R\theldAfter\"E\n" +
 	"\vVacantQuery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\"\n" +
-	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\xed\x06\n" +
+	"\fspan_deletes\x18\x96\x01 \x01(\bR\vspanDeletes\"\x93\a\n" +
 	"\vChainsQuery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x03R\x02to\x12 \n" +
 	"\x04rule\x18\x02 \x01(\v2\f.ebb.v1.RuleR\x04rule\x12\x14\n" +
@@ -5165,7 +5174,8 @@ const file_data_proto_rawDesc = "" +
 	"\x13span_deletes_before\x18\xdc\x05 \x01(\x03R\x11spanDeletesBefore\x12\x1b\n" +
 	"\babridged\x18\xdd\x05 \x01(\bR\babridged\x12)\n" +
 	"\arulings\x18\x80\x19 \x03(\v2\x0e.ebb.v1.RulingR\arulings\x12\x13\n" +
-	"\x04ties\x18\x81\x19 \x01(\bR\x04tiesJ\x06\b\xc5\x02\x10\xc6\x02\"\xea\x01\n" +
+	"\x04ties\x18\x81\x19 \x01(\bR\x04ties\x12$\n" +
+	"\rskips_dormant\x18\xe8  \x01(\bR\fskipsDormantJ\x06\b\xc5\x02\x10\xc6\x02\"\xea\x01\n" +
 	"\x06Ruling\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x12\n" +

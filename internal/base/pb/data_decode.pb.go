@@ -798,6 +798,8 @@ func (m *ChainsQuery) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Rulings).decode(d.delimited(), borrow))
 		case 3201:
 			m.Ties = d.varint() != 0
+		case 4200:
+			m.SkipsDormant = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

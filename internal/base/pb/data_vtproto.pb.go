@@ -871,6 +871,7 @@ func (m *ChainsQuery) CloneVT() *ChainsQuery {
 	r.SpanDeletesBefore = m.SpanDeletesBefore
 	r.Abridged = m.Abridged
 	r.Ties = m.Ties
+	r.SkipsDormant = m.SkipsDormant
 	if rhs := m.Known; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -4000,6 +4001,20 @@ func (m *ChainsQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsDormant {
+		i--
+		if m.SkipsDormant {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x86
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Ties {
 		i--
 		if m.Ties {
@@ -6972,6 +6987,9 @@ func (m *ChainsQuery) SizeVT() (n int) {
 		}
 	}
 	if m.Ties {
+		n += 4
+	}
+	if m.SkipsDormant {
 		n += 4
 	}
 	n += len(m.unknownFields)

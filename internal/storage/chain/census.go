@@ -61,6 +61,22 @@ func Inert(base Value, writes []Write, to int64) bool {
 	return safe && (falls <= uint64(base.Number) || falls-uint64(base.Number) <= staying(writes))
 }
 
+// Dormant reports whether the planner can do without some writes until their key is written again, although they build on each
+// other. Each that may be switched is then decided by this key alone, and nothing in the key makes any an exception.
+// The rule must not discard dependents.
+func Dormant(base Value, writes []Write, r *pb.Rule) bool {
+	open := false
+	for i := range writes {
+		w := &writes[i]
+		if open = open || w.Role.Open(); w.Kind >= Add || w.Number < 0 || w.Moved || w.Role == Goes {
+			return false
+		} else if w.Role.Open() && !w.Alone && !r.ByKey() || w.Role == StaysOn && open {
+			return false
+		}
+	}
+	return !base.Negative()
+}
+
 // staying sums the amounts above zero that stay on whatever happens, above the first write whose fate is open.
 func staying(writes []Write) (sum uint64) {
 	open := false

@@ -220,6 +220,8 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		form |= chain.Long
 	}
 	part := &chain.Chain{Key: cursor.Key(), Base: writes.Base, Writes: c.writes[skip:end]}
+	// A write that has been switched twice may be made an exception by a search for later rewinds.
+	dormant := q.SkipsDormant && len(writes.Switches) <= 1 && chain.Dormant(part.Base, part.Writes, q.Rule)
 	if !q.Locate && !q.OpenAdds {
 		c.countRead(cursor, part.Writes)
 	}
@@ -228,7 +230,7 @@ func (c *chainsPage) visit(cursor *mvcc.Cursor) bool {
 		c.result.Chains = appendOpenAdds(c.result.Chains, part.Key, part.Writes, q.To)
 		c.size = len(c.result.Chains)
 	case c.countsOnly && !q.Locate, c.sliced():
-	case q.Locate || form != 0 || len(c.tied) > 0 || !chain.Inert(part.Base, part.Writes, q.To):
+	case q.Locate || form != 0 || len(c.tied) > 0 || !dormant && !chain.Inert(part.Base, part.Writes, q.To):
 		c.pack(form, part)
 		c.packTies(part.Key, part.Writes)
 	case q.Since != 0 && len(part.Writes) > 1: // the planner may have kept what it was before
