@@ -108,7 +108,7 @@ func (t *trial) rewindRows(ctx context.Context, rows int) (job client.Rewind, er
 				for row := txn * rowsInTxn; len(writes) < rowsInTxn; row++ {
 					writes = append(writes, client.Put(undoKey(row), undoValue(row, by)))
 				}
-				_, err := db.Batch(ctx, writes)
+				_, err := db.Txn(ctx, client.Txn{Then: writes})
 				return err
 			})
 		}
