@@ -12,7 +12,7 @@ import (
 // The writers of the job's keys are therefore limited to a share of the reading's speed, and each round has that share of the last one's writes.
 //
 // The speed is that of the last round, or less once the present one has shown that it is slower. An attempt's first round
-// tells nothing of it, since it has other work, and so has no limit. The ranges are given one ceiling for each, which
+// tells nothing of it, since it has other work, and so has only the limit of an earlier attempt. The ranges are given one ceiling for each, which
 // moves until their sum is the limit. So only the busiest are slowed, and they get all that the others leave.
 
 const (
@@ -46,9 +46,9 @@ type attemptPacing struct {
 	reading, unread float64
 	// outage is how much of it some range has been silent for, which says nothing of the reading's speed.
 	outage time.Duration
-	// The last round to end lasted for took, less its outage, and read speed writes in a second. Each is 0 if that is not known.
-	took  time.Duration
-	speed float64
+	// The last round to end lasted for took, less its outage, and read so many writes. speed is the latest that is known, or 0.
+	took        time.Duration
+	read, speed float64
 
 	// The writes have been counted up to counted, and are taken to go on at rate. heard says that the ranges have told of it, and writing is on how many nodes.
 	counted time.Duration
@@ -66,7 +66,10 @@ type attemptPacing struct {
 func (p *pacing) restart(now time.Duration, asks bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.attemptPacing = attemptPacing{began: now, counted: now, heard: !asks}
+	last := p.attemptPacing
+	if p.attemptPacing = (attemptPacing{began: now, counted: now, heard: !asks}); last.ceiling > 0 {
+		p.speed, p.limit, p.ceiling = last.speed, last.limit, last.ceiling // or steady setbacks would let the writers run away
+	}
 }
 
 // count brings the counts up to the present. If the rate has only now been heard, some of the time may belong to the round before.
@@ -115,9 +118,9 @@ func (p *pacing) end(now, stall time.Duration) attemptPacing {
 	defer p.mu.Unlock()
 	p.count(now)
 	took := p.spent(now)
-	p.shown = p.shown || p.reading < shrunk*p.speed*p.took.Seconds() && took.Seconds() < shrunk*p.took.Seconds()
-	p.running, p.took, p.stall = false, took, stall
-	p.speed = p.reading / p.took.Seconds()
+	p.shown = p.shown || p.reading < shrunk*p.read && took.Seconds() < shrunk*p.took.Seconds()
+	p.running, p.took, p.read, p.stall = false, took, p.reading, stall
+	p.speed = cmp.Or(p.reading/took.Seconds(), p.speed)
 	p.best = max(p.best, p.speed)
 	return p.attemptPacing
 }
@@ -151,16 +154,16 @@ func (p *pacing) hear(now time.Duration, r *writeRates) float64 {
 		p.outage += now - max(p.began, p.counted)
 	}
 	p.rate, p.heard, p.writing = r.Passed, true, r.nodes
-	if p.count(now); !p.running || p.reading == 0 {
+	if p.count(now); !p.running {
 		return p.ceiling
 	}
-	speed := p.reading / p.spent(now).Seconds()
-	if p.speed > 0 {
-		speed = min(speed, p.speed)
+	if p.reading > 0 {
+		atMost := p.reading / p.spent(now).Seconds()
+		// Nothing is gained by leaving the fence much less than fits.
+		least := max(leastKept*p.reading, 0.75*p.fitting(0)) / p.took.Seconds()
+		p.limit = max(writersShare*min(atMost, cmp.Or(p.speed, atMost)), least)
 	}
-	// Nothing is gained by leaving the fence much less than fits.
-	p.limit = max(writersShare*speed, max(leastKept*p.reading, 0.75*p.fitting(0))/p.took.Seconds())
-	if r.Paid > p.limit || p.ceiling > 0 {
+	if p.limit > 0 && r.Paid > p.limit || p.ceiling > 0 {
 		p.ceiling = p.limit * cmp.Or(r.Busiest, 1) / cmp.Or(r.Paid, 1)
 	}
 	return p.ceiling

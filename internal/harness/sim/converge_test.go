@@ -45,6 +45,8 @@ func inChase(t *testing.T, script func(*chase)) {
 		f.awaitLeaders()
 		c := &chase{fleet: f, running: sched.NewGroup(f.driver)}
 		c.db = client.Over(f.driver, f.network.Attach("chase", f.driver), client.Options{Endpoints: f.others(), Timeout: 5 * time.Second})
+		_, err := c.db.Configure(context.Background(), client.Settings{RangeBytes: 1 << 30}) // so that only a script splits them
+		c.must(err)
 		c.plan = client.RewindPlan{Spans: []client.Span{{Start: []byte(tenant(0)), End: []byte(tenant(chasedRanges))}}, Filter: client.Filter{Tags: []string{"bad"}}}
 		for _, tag := range []string{"good", "bad"} {
 			for i := range chasedRanges {

@@ -1,6 +1,9 @@
 package rounds
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // Pace is a model of how long a repair takes beside a writer that never stops. It must commit by a deadline.
 //
@@ -18,6 +21,9 @@ type Pace struct {
 	Resumes bool
 	// Share, if set, is the highest rate that the ranges admit while the job runs.
 	Share uint32
+	// Learns says that the reading's speed is not known at first. So the first round has no limit. In the second, the speed
+	// is taken to be the most that it can be, given the time that the round has taken so far.
+	Learns bool
 	// Fits fences only when the ranges' count of what is unread fits in the stall. No fence may then last longer.
 	Fits bool
 	// Keeps makes a setback cost one part of a round, and not the plan.
@@ -45,6 +51,8 @@ const (
 	slowed uint32 = 1 << iota
 	mayFence
 	overran
+	readOnce
+	readTwice
 	done
 )
 
@@ -105,7 +113,13 @@ func (m Pace) take(p Progress, turn Turn) Progress {
 	if p.calm -= min(p.calm, took); turn.setback {
 		p.calm, took = m.Calm, took+overhead+took/parts
 	}
-	if m.Share != 0 && (!m.Late || p.flags&slowed != 0) {
+	var learnt uint32
+	switch share := float64(m.Share); {
+	case m.Learns && p.flags&readOnce == 0:
+		learnt = readOnce
+	case m.Learns && p.flags&readTwice == 0: // the mean of a limit that falls as the inverse of time
+		learnt, turn.rate = readTwice, min(turn.rate, uint32(math.Ceil(share*(1+math.Log(max(float64(turn.rate)/share, 1))))))
+	case m.Share != 0 && (!m.Late || p.flags&slowed != 0):
 		turn.rate = min(turn.rate, m.Share)
 	}
 	p.unread = ((took-min(took, stopped))*turn.rate + 7) / 8
@@ -113,7 +127,7 @@ func (m Pace) take(p Progress, turn Turn) Progress {
 		p.written += p.unread
 	}
 	stuck := p.last != 0 && took > p.last/2
-	p.ticks, p.last, p.flags = p.ticks+took, took, p.flags&slowed
+	p.ticks, p.last, p.flags = p.ticks+took, took, p.flags&(slowed|readOnce|readTwice)|learnt
 	if stuck && m.Late {
 		p.flags = slowed
 	} else if m.Relents {

@@ -27,6 +27,14 @@ func TestTheProposedRulesCommitBesideAWriterThatNeverStops(t *testing.T) {
 	search.Holds(t, proposed)
 }
 
+func TestLearningTheSpeedCommitsButTakesLonger(t *testing.T) {
+	m := proposed
+	m.Learns = true
+	search.Fails(t, m)
+	m.Deadline = never / 2
+	search.Holds(t, m)
+}
+
 func TestSlowingWritersLateCommitsButTakesLonger(t *testing.T) {
 	m := proposed
 	m.Late = true
