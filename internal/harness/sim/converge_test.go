@@ -152,6 +152,8 @@ func (c *chase) await(id uint64, limit time.Duration) client.Rewind {
 
 // Each writer wants twice the reading's speed.
 func TestRewindCatchesUpWithAWriterThatIsFaster(t *testing.T) {
+	// It has 200 writes under way. If they go in turn, the worst is that all wait in one range, which has an even part of the limit.
+	const longestWait = 200 * chasedRanges * time.Second / (readingSpeed / 2)
 	t.Parallel()
 	for name, start := range map[string]func(*chase) *callers{
 		"small writes in every range": func(c *chase) *callers {
@@ -184,7 +186,7 @@ func TestRewindCatchesUpWithAWriterThatIsFaster(t *testing.T) {
 				}
 				job := c.await(id, 40*time.Second)
 				t.Logf("it took %v, and the slowest call %v", c.world.Now()-began, busy.slowest)
-				if c.driver.Sleep(50 * time.Millisecond); job.Attempt != 1 || busy.slowest > time.Second || c.ceiling != 0 {
+				if c.driver.Sleep(50 * time.Millisecond); job.Attempt != 1 || busy.slowest > longestWait || c.ceiling != 0 {
 					c.fail("scenario", "attempt %d committed, a call took %v, and the ceiling is now %v", job.Attempt, busy.slowest, c.ceiling)
 				}
 			})
