@@ -1354,7 +1354,9 @@ type Lookup struct {
 	// Answer with LookupResult.packed, not with routes. A client sets it only once it has seen LookupResult.packs.
 	Packed bool `protobuf:"varint,360,opt,name=packed,proto3" json:"packed,omitempty"`
 	// Answer only with the descriptors that replicas have reported, whole. Those from a node's cache lack some fields.
-	Exact         bool `protobuf:"varint,361,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,361,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Asks only for LookupResult.planner. A client sets it only once it has seen LookupResult.places.
+	Job           *JobPlace `protobuf:"bytes,4400,opt,name=job,proto3" json:"job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1440,13 @@ func (x *Lookup) GetExact() bool {
 	return false
 }
 
+func (x *Lookup) GetJob() *JobPlace {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
 type LookupResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1449,7 +1458,11 @@ type LookupResult struct {
 	// The routes, in the form that package rangemap describes.
 	Packed []byte `protobuf:"bytes,360,opt,name=packed,proto3" json:"packed,omitempty"`
 	// The node understands Lookup.packed.
-	Packs         bool `protobuf:"varint,361,opt,name=packs,proto3" json:"packs,omitempty"`
+	Packs bool `protobuf:"varint,361,opt,name=packs,proto3" json:"packs,omitempty"`
+	// The cluster understands Lookup.job.
+	Places bool `protobuf:"varint,4400,opt,name=places,proto3" json:"places,omitempty"`
+	// The node that is to have the job, or 0 for any.
+	Planner       uint32 `protobuf:"varint,4401,opt,name=planner,proto3" json:"planner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1531,6 +1544,20 @@ func (x *LookupResult) GetPacks() bool {
 		return x.Packs
 	}
 	return false
+}
+
+func (x *LookupResult) GetPlaces() bool {
+	if x != nil {
+		return x.Places
+	}
+	return false
+}
+
+func (x *LookupResult) GetPlanner() uint32 {
+	if x != nil {
+		return x.Planner
+	}
+	return 0
 }
 
 // Split makes key the first of a range. It goes to the key's leader, and does nothing if it already is.
@@ -3070,6 +3097,70 @@ func (x *LogCounters) GetRules() *CounterRules {
 	return nil
 }
 
+// JobPlace says where a repair has been worked on so far. It is only a hint.
+type JobPlace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same for a repair's previews and for its job, and 0 for work that leaves no plan.
+	Key int64 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	// 0 if the sender knows of none.
+	Node uint32 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	// How long the work has taken, in microseconds.
+	Worked        int64 `protobuf:"varint,3,opt,name=worked,proto3" json:"worked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobPlace) Reset() {
+	*x = JobPlace{}
+	mi := &file_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobPlace) ProtoMessage() {}
+
+func (x *JobPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobPlace.ProtoReflect.Descriptor instead.
+func (*JobPlace) Descriptor() ([]byte, []int) {
+	return file_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *JobPlace) GetKey() int64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *JobPlace) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *JobPlace) GetWorked() int64 {
+	if x != nil {
+		return x.Worked
+	}
+	return 0
+}
+
 type Pinned_Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -3080,7 +3171,7 @@ type Pinned_Part struct {
 
 func (x *Pinned_Part) Reset() {
 	*x = Pinned_Part{}
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3183,7 @@ func (x *Pinned_Part) String() string {
 func (*Pinned_Part) ProtoMessage() {}
 
 func (x *Pinned_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[34]
+	mi := &file_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3223,7 @@ type NodeIDs_Run struct {
 
 func (x *NodeIDs_Run) Reset() {
 	*x = NodeIDs_Run{}
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3235,7 @@ func (x *NodeIDs_Run) String() string {
 func (*NodeIDs_Run) ProtoMessage() {}
 
 func (x *NodeIDs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_proto_msgTypes[35]
+	mi := &file_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3380,7 @@ const file_cluster_proto_rawDesc = "" +
 	"\x04call\x18\x04 \x01(\x06R\x04call\x12\x1a\n" +
 	"\brepeated\x18\x05 \x01(\bR\brepeated\x12\x19\n" +
 	"\x05nodes\x18\x06 \x01(\rH\x00R\x05nodes\x88\x01\x01B\b\n" +
-	"\x06_nodes\"\x82\x02\n" +
+	"\x06_nodes\"\xa7\x02\n" +
 	"\x06Lookup\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.ebb.v1.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x14\n" +
@@ -3298,12 +3389,13 @@ const file_cluster_proto_rawDesc = "" +
 	"with_nodes\x18\x04 \x01(\bR\twithNodes\x12-\n" +
 	"\x06source\x18\x05 \x01(\x0e2\x15.ebb.v1.Lookup.SourceR\x06source\x12\x17\n" +
 	"\x06packed\x18\xe8\x02 \x01(\bR\x06packed\x12\x15\n" +
-	"\x05exact\x18\xe9\x02 \x01(\bR\x05exact\",\n" +
+	"\x05exact\x18\xe9\x02 \x01(\bR\x05exact\x12#\n" +
+	"\x03job\x18\xb0\" \x01(\v2\x10.ebb.v1.JobPlaceR\x03job\",\n" +
 	"\x06Source\x12\f\n" +
 	"\bANYWHERE\x10\x00\x12\b\n" +
 	"\x04META\x10\x01\x12\n" +
 	"\n" +
-	"\x06SURVEY\x10\x02\"\xe4\x01\n" +
+	"\x06SURVEY\x10\x02\"\x98\x02\n" +
 	"\fLookupResult\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12%\n" +
 	"\x06routes\x18\x02 \x03(\v2\r.ebb.v1.RouteR\x06routes\x12!\n" +
@@ -3311,7 +3403,9 @@ const file_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\f.ebb.v1.NodeR\x05nodes\x12\x1c\n" +
 	"\tretention\x18\x05 \x01(\x03R\tretention\x12\x17\n" +
 	"\x06packed\x18\xe8\x02 \x01(\fR\x06packed\x12\x15\n" +
-	"\x05packs\x18\xe9\x02 \x01(\bR\x05packs\"\x19\n" +
+	"\x05packs\x18\xe9\x02 \x01(\bR\x05packs\x12\x17\n" +
+	"\x06places\x18\xb0\" \x01(\bR\x06places\x12\x19\n" +
+	"\aplanner\x18\xb1\" \x01(\rR\aplanner\"\x19\n" +
 	"\x05Split\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x05\n" +
 	"\x03Now\"\x93\x03\n" +
@@ -3475,7 +3569,11 @@ const file_cluster_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\rR\x06leader\"]\n" +
 	"\vLogCounters\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.ebb.v1.SpanR\x05spans\x12*\n" +
-	"\x05rules\x18\x02 \x01(\v2\x14.ebb.v1.CounterRulesR\x05rulesB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
+	"\x05rules\x18\x02 \x01(\v2\x14.ebb.v1.CounterRulesR\x05rules\"H\n" +
+	"\bJobPlace\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
+	"\x06worked\x18\x03 \x01(\x03R\x06workedB'Z%github.com/ebbkv/ebb/internal/base/pbb\x06proto3"
 
 var (
 	file_cluster_proto_rawDescOnce sync.Once
@@ -3490,7 +3588,7 @@ func file_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_cluster_proto_goTypes = []any{
 	(Node_State)(0),          // 0: ebb.v1.Node.State
 	(Lookup_Source)(0),       // 1: ebb.v1.Lookup.Source
@@ -3529,77 +3627,79 @@ var file_cluster_proto_goTypes = []any{
 	(*GetNodeStatus)(nil),    // 34: ebb.v1.GetNodeStatus
 	(*Order)(nil),            // 35: ebb.v1.Order
 	(*LogCounters)(nil),      // 36: ebb.v1.LogCounters
-	(*Pinned_Part)(nil),      // 37: ebb.v1.Pinned.Part
-	(*NodeIDs_Run)(nil),      // 38: ebb.v1.NodeIDs.Run
-	(*LostDraws)(nil),        // 39: ebb.v1.LostDraws
-	(*SecondaryIndexes)(nil), // 40: ebb.v1.SecondaryIndexes
-	(*Span)(nil),             // 41: ebb.v1.Span
-	(*Doubt)(nil),            // 42: ebb.v1.Doubt
-	(*User)(nil),             // 43: ebb.v1.User
-	(*Route)(nil),            // 44: ebb.v1.Route
-	(*Advanced)(nil),         // 45: ebb.v1.Advanced
-	(*Waiting)(nil),          // 46: ebb.v1.Waiting
-	(*KeeperState)(nil),      // 47: ebb.v1.KeeperState
-	(*Epoch)(nil),            // 48: ebb.v1.Epoch
-	(*CounterRules)(nil),     // 49: ebb.v1.CounterRules
+	(*JobPlace)(nil),         // 37: ebb.v1.JobPlace
+	(*Pinned_Part)(nil),      // 38: ebb.v1.Pinned.Part
+	(*NodeIDs_Run)(nil),      // 39: ebb.v1.NodeIDs.Run
+	(*LostDraws)(nil),        // 40: ebb.v1.LostDraws
+	(*SecondaryIndexes)(nil), // 41: ebb.v1.SecondaryIndexes
+	(*Span)(nil),             // 42: ebb.v1.Span
+	(*Doubt)(nil),            // 43: ebb.v1.Doubt
+	(*User)(nil),             // 44: ebb.v1.User
+	(*Route)(nil),            // 45: ebb.v1.Route
+	(*Advanced)(nil),         // 46: ebb.v1.Advanced
+	(*Waiting)(nil),          // 47: ebb.v1.Waiting
+	(*KeeperState)(nil),      // 48: ebb.v1.KeeperState
+	(*Epoch)(nil),            // 49: ebb.v1.Epoch
+	(*CounterRules)(nil),     // 50: ebb.v1.CounterRules
 }
 var file_cluster_proto_depIdxs = []int32{
 	0,  // 0: ebb.v1.Node.state:type_name -> ebb.v1.Node.State
-	39, // 1: ebb.v1.Settings.lost_draws:type_name -> ebb.v1.LostDraws
-	40, // 2: ebb.v1.Settings.indexes:type_name -> ebb.v1.SecondaryIndexes
-	41, // 3: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
-	37, // 4: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
+	40, // 1: ebb.v1.Settings.lost_draws:type_name -> ebb.v1.LostDraws
+	41, // 2: ebb.v1.Settings.indexes:type_name -> ebb.v1.SecondaryIndexes
+	42, // 3: ebb.v1.Pin.spans:type_name -> ebb.v1.Span
+	38, // 4: ebb.v1.Pinned.parts:type_name -> ebb.v1.Pinned.Part
 	4,  // 5: ebb.v1.Policy.settings:type_name -> ebb.v1.Settings
 	6,  // 6: ebb.v1.Policy.pins:type_name -> ebb.v1.Pin
-	42, // 7: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
-	41, // 8: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
+	43, // 7: ebb.v1.Policy.doubts:type_name -> ebb.v1.Doubt
+	42, // 8: ebb.v1.Policy.abandoned:type_name -> ebb.v1.Span
 	11, // 9: ebb.v1.Policy.reach:type_name -> ebb.v1.Reach
 	10, // 10: ebb.v1.Policy.unrestored:type_name -> ebb.v1.Unrestored
 	9,  // 11: ebb.v1.Policy.forgotten:type_name -> ebb.v1.NodeIDs
-	38, // 12: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
-	41, // 13: ebb.v1.Reach.write:type_name -> ebb.v1.Span
-	41, // 14: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
-	41, // 15: ebb.v1.Reach.present_only:type_name -> ebb.v1.Span
-	41, // 16: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
+	39, // 12: ebb.v1.NodeIDs.runs:type_name -> ebb.v1.NodeIDs.Run
+	42, // 13: ebb.v1.Reach.write:type_name -> ebb.v1.Span
+	42, // 14: ebb.v1.Reach.rewind:type_name -> ebb.v1.Span
+	42, // 15: ebb.v1.Reach.present_only:type_name -> ebb.v1.Span
+	42, // 16: ebb.v1.Abandoned.spans:type_name -> ebb.v1.Span
 	3,  // 17: ebb.v1.HelloResult.node:type_name -> ebb.v1.Node
 	5,  // 18: ebb.v1.HelloResult.versions:type_name -> ebb.v1.Versions
-	43, // 19: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
+	44, // 19: ebb.v1.HelloResult.caller:type_name -> ebb.v1.User
 	4,  // 20: ebb.v1.Init.settings:type_name -> ebb.v1.Settings
-	41, // 21: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
+	42, // 21: ebb.v1.Lookup.span:type_name -> ebb.v1.Span
 	1,  // 22: ebb.v1.Lookup.source:type_name -> ebb.v1.Lookup.Source
-	44, // 23: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
-	44, // 24: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
-	3,  // 25: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
-	4,  // 26: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
-	45, // 27: ebb.v1.Configure.advanced:type_name -> ebb.v1.Advanced
-	6,  // 28: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
-	22, // 29: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
-	41, // 30: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
-	41, // 31: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
-	22, // 32: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
-	0,  // 33: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
-	44, // 34: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
-	41, // 35: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
-	27, // 36: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
-	2,  // 37: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
-	30, // 38: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
-	46, // 39: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
-	3,  // 40: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
-	31, // 41: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
-	47, // 42: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
-	5,  // 43: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
-	30, // 44: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
-	32, // 45: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
-	8,  // 46: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
-	48, // 47: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
-	41, // 48: ebb.v1.LogCounters.spans:type_name -> ebb.v1.Span
-	49, // 49: ebb.v1.LogCounters.rules:type_name -> ebb.v1.CounterRules
-	41, // 50: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	37, // 23: ebb.v1.Lookup.job:type_name -> ebb.v1.JobPlace
+	45, // 24: ebb.v1.LookupResult.routes:type_name -> ebb.v1.Route
+	45, // 25: ebb.v1.LookupResult.meta:type_name -> ebb.v1.Route
+	3,  // 26: ebb.v1.LookupResult.nodes:type_name -> ebb.v1.Node
+	4,  // 27: ebb.v1.Configure.settings:type_name -> ebb.v1.Settings
+	46, // 28: ebb.v1.Configure.advanced:type_name -> ebb.v1.Advanced
+	6,  // 29: ebb.v1.PutPin.pin:type_name -> ebb.v1.Pin
+	22, // 30: ebb.v1.PutPin.rights:type_name -> ebb.v1.PinRights
+	42, // 31: ebb.v1.PinRights.administers:type_name -> ebb.v1.Span
+	42, // 32: ebb.v1.PinRights.history:type_name -> ebb.v1.Span
+	22, // 33: ebb.v1.DropPin.rights:type_name -> ebb.v1.PinRights
+	0,  // 34: ebb.v1.SetNode.state:type_name -> ebb.v1.Node.State
+	45, // 35: ebb.v1.RangeState.route:type_name -> ebb.v1.Route
+	42, // 36: ebb.v1.ListRanges.span:type_name -> ebb.v1.Span
+	27, // 37: ebb.v1.RangeList.ranges:type_name -> ebb.v1.RangeState
+	2,  // 38: ebb.v1.Problem.kind:type_name -> ebb.v1.Problem.Kind
+	30, // 39: ebb.v1.StoreState.problems:type_name -> ebb.v1.Problem
+	47, // 40: ebb.v1.StoreState.waiting:type_name -> ebb.v1.Waiting
+	3,  // 41: ebb.v1.NodeStatus.node:type_name -> ebb.v1.Node
+	31, // 42: ebb.v1.NodeStatus.store:type_name -> ebb.v1.StoreState
+	48, // 43: ebb.v1.NodeStatus.keeper:type_name -> ebb.v1.KeeperState
+	5,  // 44: ebb.v1.NodeStatus.versions:type_name -> ebb.v1.Versions
+	30, // 45: ebb.v1.Status.problems:type_name -> ebb.v1.Problem
+	32, // 46: ebb.v1.Status.nodes:type_name -> ebb.v1.NodeStatus
+	8,  // 47: ebb.v1.Status.policy:type_name -> ebb.v1.Policy
+	49, // 48: ebb.v1.Status.epoch:type_name -> ebb.v1.Epoch
+	42, // 49: ebb.v1.LogCounters.spans:type_name -> ebb.v1.Span
+	50, // 50: ebb.v1.LogCounters.rules:type_name -> ebb.v1.CounterRules
+	42, // 51: ebb.v1.Pinned.Part.span:type_name -> ebb.v1.Span
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_cluster_proto_init() }
@@ -3622,7 +3722,7 @@ func file_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_proto_rawDesc), len(file_cluster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -374,6 +374,8 @@ func (m *Lookup) decode(data []byte, borrow bool) error {
 			m.Packed = d.varint() != 0
 		case 361:
 			m.Exact = d.varint() != 0
+		case 4400:
+			d.check(orNew(&m.Job).decode(d.delimited(), borrow))
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -401,6 +403,10 @@ func (m *LookupResult) decode(data []byte, borrow bool) error {
 			m.Packed = d.bytes()
 		case 361:
 			m.Packs = d.varint() != 0
+		case 4400:
+			m.Places = d.varint() != 0
+		case 4401:
+			m.Planner = uint32(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -854,6 +860,25 @@ func (m *LogCounters) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.Spans).decode(d.delimited(), borrow))
 		case 2:
 			d.check(orNew(&m.Rules).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *JobPlace) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *JobPlace) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *JobPlace) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Key = int64(d.varint())
+		case 2:
+			m.Node = uint32(d.varint())
+		case 3:
+			m.Worked = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -470,6 +470,7 @@ func (m *Lookup) CloneVT() *Lookup {
 	r.Source = m.Source
 	r.Packed = m.Packed
 	r.Exact = m.Exact
+	r.Job = m.Job.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -490,6 +491,8 @@ func (m *LookupResult) CloneVT() *LookupResult {
 	r.Meta = m.Meta.CloneVT()
 	r.Retention = m.Retention
 	r.Packs = m.Packs
+	r.Places = m.Places
+	r.Planner = m.Planner
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -1005,6 +1008,25 @@ func (m *LogCounters) CloneVT() *LogCounters {
 }
 
 func (m *LogCounters) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *JobPlace) CloneVT() *JobPlace {
+	if m == nil {
+		return (*JobPlace)(nil)
+	}
+	r := new(JobPlace)
+	r.Key = m.Key
+	r.Node = m.Node
+	r.Worked = m.Worked
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *JobPlace) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2218,6 +2240,20 @@ func (m *Lookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Job != nil {
+		size, err := m.Job.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Exact {
 		i--
 		if m.Exact {
@@ -2314,6 +2350,29 @@ func (m *LookupResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Planner != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Planner))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Places {
+		i--
+		if m.Places {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Packs {
 		i--
@@ -3818,6 +3877,54 @@ func (m *LogCounters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *JobPlace) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *JobPlace) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *JobPlace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Worked != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Worked))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Node != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Node))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Key != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Key))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Node) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4302,6 +4409,10 @@ func (m *Lookup) SizeVT() (n int) {
 	if m.Exact {
 		n += 3
 	}
+	if m.Job != nil {
+		l = m.Job.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4340,6 +4451,12 @@ func (m *LookupResult) SizeVT() (n int) {
 	}
 	if m.Packs {
 		n += 3
+	}
+	if m.Places {
+		n += 4
+	}
+	if m.Planner != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Planner))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4895,6 +5012,25 @@ func (m *LogCounters) SizeVT() (n int) {
 	if m.Rules != nil {
 		l = m.Rules.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *JobPlace) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Key != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Key))
+	}
+	if m.Node != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Node))
+	}
+	if m.Worked != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Worked))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -503,7 +503,9 @@ type Report struct {
 	Term    uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	Edition *Edition `protobuf:"bytes,5,opt,name=edition,proto3" json:"edition,omitempty"`
 	// Nodes that were declared lost while the meta range was down.
-	Lost          []uint32 `protobuf:"varint,6,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Lost []uint32 `protobuf:"varint,6,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	// Since cluster version 7, from a node that can measure it.
+	Capacity      *Capacity `protobuf:"bytes,4400,opt,name=capacity,proto3" json:"capacity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -580,6 +582,94 @@ func (x *Report) GetLost() []uint32 {
 	return nil
 }
 
+func (x *Report) GetCapacity() *Capacity {
+	if x != nil {
+		return x.Capacity
+	}
+	return nil
+}
+
+// Capacity is what a node could give to a job, by the last few seconds.
+type Capacity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The thousandths of a core that it could use and does not, and those together with the ones that it uses.
+	Idle   uint32 `protobuf:"varint,1,opt,name=idle,proto3" json:"idle,omitempty"`
+	Usable uint32 `protobuf:"varint,2,opt,name=usable,proto3" json:"usable,omitempty"`
+	// For how many microseconds its hypervisor or other programs have had over half of its cores.
+	Starved int64 `protobuf:"varint,3,opt,name=starved,proto3" json:"starved,omitempty"`
+	// The round trip to its nearer neighbours, in microseconds.
+	RoundTrip int64 `protobuf:"varint,4,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// The bytes that plans may take.
+	Memory        int64 `protobuf:"varint,5,opt,name=memory,proto3" json:"memory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Capacity) Reset() {
+	*x = Capacity{}
+	mi := &file_control_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capacity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capacity) ProtoMessage() {}
+
+func (x *Capacity) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capacity.ProtoReflect.Descriptor instead.
+func (*Capacity) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Capacity) GetIdle() uint32 {
+	if x != nil {
+		return x.Idle
+	}
+	return 0
+}
+
+func (x *Capacity) GetUsable() uint32 {
+	if x != nil {
+		return x.Usable
+	}
+	return 0
+}
+
+func (x *Capacity) GetStarved() int64 {
+	if x != nil {
+		return x.Starved
+	}
+	return 0
+}
+
+func (x *Capacity) GetRoundTrip() int64 {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return 0
+}
+
+func (x *Capacity) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
 type ReportResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Update *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
@@ -595,7 +685,7 @@ type ReportResult struct {
 
 func (x *ReportResult) Reset() {
 	*x = ReportResult{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +697,7 @@ func (x *ReportResult) String() string {
 func (*ReportResult) ProtoMessage() {}
 
 func (x *ReportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +710,7 @@ func (x *ReportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResult.ProtoReflect.Descriptor instead.
 func (*ReportResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReportResult) GetUpdate() *Update {
@@ -663,6 +753,7 @@ type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Op:
 	//
+	//	*Control_TakeOver_
 	//	*Control_Nudge_
 	//	*Control_ShareEpoch
 	//	*Control_Meet_
@@ -678,7 +769,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +781,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,12 +794,21 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Control) GetOp() isControl_Op {
 	if x != nil {
 		return x.Op
+	}
+	return nil
+}
+
+func (x *Control) GetTakeOver() *Control_TakeOver {
+	if x != nil {
+		if x, ok := x.Op.(*Control_TakeOver_); ok {
+			return x.TakeOver
+		}
 	}
 	return nil
 }
@@ -789,6 +889,10 @@ type isControl_Op interface {
 	isControl_Op()
 }
 
+type Control_TakeOver_ struct {
+	TakeOver *Control_TakeOver `protobuf:"bytes,4400,opt,name=take_over,json=takeOver,proto3,oneof"`
+}
+
 type Control_Nudge_ struct {
 	Nudge *Control_Nudge `protobuf:"bytes,1,opt,name=nudge,proto3,oneof"`
 }
@@ -821,6 +925,8 @@ type Control_CompareUsers_ struct {
 	CompareUsers *Control_CompareUsers `protobuf:"bytes,7,opt,name=compare_users,json=compareUsers,proto3,oneof"`
 }
 
+func (*Control_TakeOver_) isControl_Op() {}
+
 func (*Control_Nudge_) isControl_Op() {}
 
 func (*Control_ShareEpoch) isControl_Op() {}
@@ -852,7 +958,7 @@ type ControlResult struct {
 
 func (x *ControlResult) Reset() {
 	*x = ControlResult{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +970,7 @@ func (x *ControlResult) String() string {
 func (*ControlResult) ProtoMessage() {}
 
 func (x *ControlResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +983,7 @@ func (x *ControlResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResult.ProtoReflect.Descriptor instead.
 func (*ControlResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlResult) GetMeet() *Control_Meet {
@@ -938,7 +1044,7 @@ type PinRecord struct {
 
 func (x *PinRecord) Reset() {
 	*x = PinRecord{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1056,7 @@ func (x *PinRecord) String() string {
 func (*PinRecord) ProtoMessage() {}
 
 func (x *PinRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1069,7 @@ func (x *PinRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRecord.ProtoReflect.Descriptor instead.
 func (*PinRecord) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PinRecord) GetPin() *Pin {
@@ -1006,7 +1112,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1124,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1137,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Identity) GetToken() uint64 {
@@ -1074,7 +1180,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1192,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1205,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Known) GetEdition() *Edition {
@@ -1171,7 +1277,7 @@ type Control_Nudge struct {
 
 func (x *Control_Nudge) Reset() {
 	*x = Control_Nudge{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1289,7 @@ func (x *Control_Nudge) String() string {
 func (*Control_Nudge) ProtoMessage() {}
 
 func (x *Control_Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1302,7 @@ func (x *Control_Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Nudge.ProtoReflect.Descriptor instead.
 func (*Control_Nudge) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 0}
+	return file_control_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Control_Nudge) GetWait() bool {
@@ -1236,7 +1342,7 @@ type Control_Meet struct {
 
 func (x *Control_Meet) Reset() {
 	*x = Control_Meet{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1354,7 @@ func (x *Control_Meet) String() string {
 func (*Control_Meet) ProtoMessage() {}
 
 func (x *Control_Meet) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1367,7 @@ func (x *Control_Meet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Meet.ProtoReflect.Descriptor instead.
 func (*Control_Meet) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 1}
+	return file_control_proto_rawDescGZIP(), []int{8, 1}
 }
 
 func (x *Control_Meet) GetNodes() []*Node {
@@ -1311,7 +1417,7 @@ type Control_Notice struct {
 
 func (x *Control_Notice) Reset() {
 	*x = Control_Notice{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1429,7 @@ func (x *Control_Notice) String() string {
 func (*Control_Notice) ProtoMessage() {}
 
 func (x *Control_Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1442,7 @@ func (x *Control_Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Notice.ProtoReflect.Descriptor instead.
 func (*Control_Notice) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 2}
+	return file_control_proto_rawDescGZIP(), []int{8, 2}
 }
 
 func (x *Control_Notice) GetCall() uint64 {
@@ -1364,7 +1470,7 @@ type Control_Survey struct {
 
 func (x *Control_Survey) Reset() {
 	*x = Control_Survey{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1482,7 @@ func (x *Control_Survey) String() string {
 func (*Control_Survey) ProtoMessage() {}
 
 func (x *Control_Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1495,7 @@ func (x *Control_Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Survey.ProtoReflect.Descriptor instead.
 func (*Control_Survey) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 3}
+	return file_control_proto_rawDescGZIP(), []int{8, 3}
 }
 
 func (x *Control_Survey) GetEveryReplica() bool {
@@ -1413,7 +1519,7 @@ type Control_Publish struct {
 
 func (x *Control_Publish) Reset() {
 	*x = Control_Publish{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1531,7 @@ func (x *Control_Publish) String() string {
 func (*Control_Publish) ProtoMessage() {}
 
 func (x *Control_Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1544,7 @@ func (x *Control_Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Publish.ProtoReflect.Descriptor instead.
 func (*Control_Publish) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 4}
+	return file_control_proto_rawDescGZIP(), []int{8, 4}
 }
 
 func (x *Control_Publish) GetKeepsRights() bool {
@@ -1465,7 +1571,7 @@ type Control_CompareUsers struct {
 
 func (x *Control_CompareUsers) Reset() {
 	*x = Control_CompareUsers{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1583,7 @@ func (x *Control_CompareUsers) String() string {
 func (*Control_CompareUsers) ProtoMessage() {}
 
 func (x *Control_CompareUsers) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1596,7 @@ func (x *Control_CompareUsers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_CompareUsers.ProtoReflect.Descriptor instead.
 func (*Control_CompareUsers) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 5}
+	return file_control_proto_rawDescGZIP(), []int{8, 5}
 }
 
 func (x *Control_CompareUsers) GetEdition() *Edition {
@@ -1510,7 +1616,7 @@ type Control_Reserve struct {
 
 func (x *Control_Reserve) Reset() {
 	*x = Control_Reserve{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1628,7 @@ func (x *Control_Reserve) String() string {
 func (*Control_Reserve) ProtoMessage() {}
 
 func (x *Control_Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1641,7 @@ func (x *Control_Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_Reserve.ProtoReflect.Descriptor instead.
 func (*Control_Reserve) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 6}
+	return file_control_proto_rawDescGZIP(), []int{8, 6}
 }
 
 func (x *Control_Reserve) GetCount() uint64 {
@@ -1558,7 +1664,7 @@ type Control_TestLink struct {
 
 func (x *Control_TestLink) Reset() {
 	*x = Control_TestLink{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1676,7 @@ func (x *Control_TestLink) String() string {
 func (*Control_TestLink) ProtoMessage() {}
 
 func (x *Control_TestLink) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1689,7 @@ func (x *Control_TestLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control_TestLink.ProtoReflect.Descriptor instead.
 func (*Control_TestLink) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7, 7}
+	return file_control_proto_rawDescGZIP(), []int{8, 7}
 }
 
 func (x *Control_TestLink) GetPadding() []byte {
@@ -1605,6 +1711,68 @@ func (x *Control_TestLink) GetPassed() uint64 {
 		return x.Passed
 	}
 	return 0
+}
+
+// TakeOver asks a node to coordinate a rewind or a fix, unless another has taken it over since. Since cluster version 7.
+type Control_TakeOver struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Job       uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Takeovers uint64                 `protobuf:"varint,2,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
+	// Its coordinator is not quiet but short of CPU, and keeps the job if it has begun to fence.
+	Starved       bool `protobuf:"varint,3,opt,name=starved,proto3" json:"starved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Control_TakeOver) Reset() {
+	*x = Control_TakeOver{}
+	mi := &file_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Control_TakeOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Control_TakeOver) ProtoMessage() {}
+
+func (x *Control_TakeOver) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Control_TakeOver.ProtoReflect.Descriptor instead.
+func (*Control_TakeOver) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8, 8}
+}
+
+func (x *Control_TakeOver) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Control_TakeOver) GetTakeovers() uint64 {
+	if x != nil {
+		return x.Takeovers
+	}
+	return 0
+}
+
+func (x *Control_TakeOver) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -1651,21 +1819,30 @@ const file_control_proto_rawDesc = "" +
 	"\x06erased\x18\x88\x04 \x01(\v2\x12.ebb.v1.ErasedKeysR\x06erased\x12\x1d\n" +
 	"\tconfirmed\x18\x82\x01 \x01(\x03R\tconfirmed\x12\x15\n" +
 	"\x05epoch\x18\x83\x01 \x01(\x04R\x05epoch\x12\x16\n" +
-	"\x06ticked\x18\x06 \x01(\x03R\x06ticked\"\xc7\x01\n" +
+	"\x06ticked\x18\x06 \x01(\x03R\x06ticked\"\xf6\x01\n" +
 	"\x06Report\x12*\n" +
 	"\x06status\x18\x01 \x01(\v2\x12.ebb.v1.NodeStatusR\x06status\x12*\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x12.ebb.v1.RangeStateR\x06ranges\x12\x12\n" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12)\n" +
 	"\aedition\x18\x05 \x01(\v2\x0f.ebb.v1.EditionR\aedition\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\rR\x04lost\"\xbe\x01\n" +
+	"\x04lost\x18\x06 \x03(\rR\x04lost\x12-\n" +
+	"\bcapacity\x18\xb0\" \x01(\v2\x10.ebb.v1.CapacityR\bcapacity\"\x87\x01\n" +
+	"\bCapacity\x12\x12\n" +
+	"\x04idle\x18\x01 \x01(\rR\x04idle\x12\x16\n" +
+	"\x06usable\x18\x02 \x01(\rR\x06usable\x12\x18\n" +
+	"\astarved\x18\x03 \x01(\x03R\astarved\x12\x1d\n" +
+	"\n" +
+	"round_trip\x18\x04 \x01(\x03R\troundTrip\x12\x16\n" +
+	"\x06memory\x18\x05 \x01(\x03R\x06memory\"\xbe\x01\n" +
 	"\fReportResult\x12&\n" +
 	"\x06update\x18\x01 \x01(\v2\x0e.ebb.v1.UpdateR\x06update\x12%\n" +
 	"\x06orders\x18\x02 \x03(\v2\r.ebb.v1.OrderR\x06orders\x12!\n" +
 	"\x04meta\x18\x03 \x01(\v2\r.ebb.v1.RouteR\x04meta\x12\x16\n" +
 	"\x06resend\x18\x04 \x01(\bR\x06resend\x12$\n" +
-	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\xcb\b\n" +
-	"\aControl\x12-\n" +
+	"\x05epoch\x18\x82\x01 \x01(\v2\r.ebb.v1.EpochR\x05epoch\"\xdb\t\n" +
+	"\aControl\x128\n" +
+	"\ttake_over\x18\xb0\" \x01(\v2\x18.ebb.v1.Control.TakeOverH\x00R\btakeOver\x12-\n" +
 	"\x05nudge\x18\x01 \x01(\v2\x15.ebb.v1.Control.NudgeH\x00R\x05nudge\x126\n" +
 	"\vshare_epoch\x18\x82\x01 \x01(\v2\x12.ebb.v1.ShareEpochH\x00R\n" +
 	"shareEpoch\x12*\n" +
@@ -1702,7 +1879,11 @@ const file_control_proto_rawDesc = "" +
 	"\bTestLink\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\x12\x18\n" +
 	"\asuspect\x18\x02 \x01(\bR\asuspect\x12\x16\n" +
-	"\x06passed\x18\x03 \x01(\x04R\x06passedB\x04\n" +
+	"\x06passed\x18\x03 \x01(\x04R\x06passed\x1aT\n" +
+	"\bTakeOver\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1c\n" +
+	"\ttakeovers\x18\x02 \x01(\x04R\ttakeovers\x12\x18\n" +
+	"\astarved\x18\x03 \x01(\bR\astarvedB\x04\n" +
 	"\x02opJ\x04\b\b\x10\t\"\x98\x02\n" +
 	"\rControlResult\x12(\n" +
 	"\x04meet\x18\x01 \x01(\v2\x14.ebb.v1.Control.MeetR\x04meet\x12&\n" +
@@ -1747,7 +1928,7 @@ func file_control_proto_rawDescGZIP() []byte {
 }
 
 var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_control_proto_goTypes = []any{
 	(Bootstrap_Step)(0),          // 0: ebb.v1.Bootstrap.Step
 	(*Bootstrap)(nil),            // 1: ebb.v1.Bootstrap
@@ -1756,92 +1937,96 @@ var file_control_proto_goTypes = []any{
 	(*Edition)(nil),              // 4: ebb.v1.Edition
 	(*Update)(nil),               // 5: ebb.v1.Update
 	(*Report)(nil),               // 6: ebb.v1.Report
-	(*ReportResult)(nil),         // 7: ebb.v1.ReportResult
-	(*Control)(nil),              // 8: ebb.v1.Control
-	(*ControlResult)(nil),        // 9: ebb.v1.ControlResult
-	(*PinRecord)(nil),            // 10: ebb.v1.PinRecord
-	(*Identity)(nil),             // 11: ebb.v1.Identity
-	(*Known)(nil),                // 12: ebb.v1.Known
-	(*Control_Nudge)(nil),        // 13: ebb.v1.Control.Nudge
-	(*Control_Meet)(nil),         // 14: ebb.v1.Control.Meet
-	(*Control_Notice)(nil),       // 15: ebb.v1.Control.Notice
-	(*Control_Survey)(nil),       // 16: ebb.v1.Control.Survey
-	(*Control_Publish)(nil),      // 17: ebb.v1.Control.Publish
-	(*Control_CompareUsers)(nil), // 18: ebb.v1.Control.CompareUsers
-	(*Control_Reserve)(nil),      // 19: ebb.v1.Control.Reserve
-	(*Control_TestLink)(nil),     // 20: ebb.v1.Control.TestLink
-	(*Node)(nil),                 // 21: ebb.v1.Node
-	(*Range)(nil),                // 22: ebb.v1.Range
-	(*Settings)(nil),             // 23: ebb.v1.Settings
-	(*RestoreSource)(nil),        // 24: ebb.v1.RestoreSource
-	(*Route)(nil),                // 25: ebb.v1.Route
-	(*Policy)(nil),               // 26: ebb.v1.Policy
-	(*UserList)(nil),             // 27: ebb.v1.UserList
-	(*ErasedKeys)(nil),           // 28: ebb.v1.ErasedKeys
-	(*NodeStatus)(nil),           // 29: ebb.v1.NodeStatus
-	(*RangeState)(nil),           // 30: ebb.v1.RangeState
-	(*Order)(nil),                // 31: ebb.v1.Order
-	(*Epoch)(nil),                // 32: ebb.v1.Epoch
-	(*ShareEpoch)(nil),           // 33: ebb.v1.ShareEpoch
-	(*KeeperState)(nil),          // 34: ebb.v1.KeeperState
-	(*Pin)(nil),                  // 35: ebb.v1.Pin
-	(*Span)(nil),                 // 36: ebb.v1.Span
-	(*User)(nil),                 // 37: ebb.v1.User
+	(*Capacity)(nil),             // 7: ebb.v1.Capacity
+	(*ReportResult)(nil),         // 8: ebb.v1.ReportResult
+	(*Control)(nil),              // 9: ebb.v1.Control
+	(*ControlResult)(nil),        // 10: ebb.v1.ControlResult
+	(*PinRecord)(nil),            // 11: ebb.v1.PinRecord
+	(*Identity)(nil),             // 12: ebb.v1.Identity
+	(*Known)(nil),                // 13: ebb.v1.Known
+	(*Control_Nudge)(nil),        // 14: ebb.v1.Control.Nudge
+	(*Control_Meet)(nil),         // 15: ebb.v1.Control.Meet
+	(*Control_Notice)(nil),       // 16: ebb.v1.Control.Notice
+	(*Control_Survey)(nil),       // 17: ebb.v1.Control.Survey
+	(*Control_Publish)(nil),      // 18: ebb.v1.Control.Publish
+	(*Control_CompareUsers)(nil), // 19: ebb.v1.Control.CompareUsers
+	(*Control_Reserve)(nil),      // 20: ebb.v1.Control.Reserve
+	(*Control_TestLink)(nil),     // 21: ebb.v1.Control.TestLink
+	(*Control_TakeOver)(nil),     // 22: ebb.v1.Control.TakeOver
+	(*Node)(nil),                 // 23: ebb.v1.Node
+	(*Range)(nil),                // 24: ebb.v1.Range
+	(*Settings)(nil),             // 25: ebb.v1.Settings
+	(*RestoreSource)(nil),        // 26: ebb.v1.RestoreSource
+	(*Route)(nil),                // 27: ebb.v1.Route
+	(*Policy)(nil),               // 28: ebb.v1.Policy
+	(*UserList)(nil),             // 29: ebb.v1.UserList
+	(*ErasedKeys)(nil),           // 30: ebb.v1.ErasedKeys
+	(*NodeStatus)(nil),           // 31: ebb.v1.NodeStatus
+	(*RangeState)(nil),           // 32: ebb.v1.RangeState
+	(*Order)(nil),                // 33: ebb.v1.Order
+	(*Epoch)(nil),                // 34: ebb.v1.Epoch
+	(*ShareEpoch)(nil),           // 35: ebb.v1.ShareEpoch
+	(*KeeperState)(nil),          // 36: ebb.v1.KeeperState
+	(*Pin)(nil),                  // 37: ebb.v1.Pin
+	(*Span)(nil),                 // 38: ebb.v1.Span
+	(*User)(nil),                 // 39: ebb.v1.User
 }
 var file_control_proto_depIdxs = []int32{
-	21, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
-	22, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
-	22, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
-	23, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
+	23, // 0: ebb.v1.Bootstrap.nodes:type_name -> ebb.v1.Node
+	24, // 1: ebb.v1.Bootstrap.meta:type_name -> ebb.v1.Range
+	24, // 2: ebb.v1.Bootstrap.ranges:type_name -> ebb.v1.Range
+	25, // 3: ebb.v1.Bootstrap.settings:type_name -> ebb.v1.Settings
 	0,  // 4: ebb.v1.Bootstrap.step:type_name -> ebb.v1.Bootstrap.Step
-	24, // 5: ebb.v1.Bootstrap.restore:type_name -> ebb.v1.RestoreSource
-	21, // 6: ebb.v1.Join.node:type_name -> ebb.v1.Node
-	25, // 7: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
+	26, // 5: ebb.v1.Bootstrap.restore:type_name -> ebb.v1.RestoreSource
+	23, // 6: ebb.v1.Join.node:type_name -> ebb.v1.Node
+	27, // 7: ebb.v1.JoinResult.meta:type_name -> ebb.v1.Route
 	5,  // 8: ebb.v1.JoinResult.update:type_name -> ebb.v1.Update
 	4,  // 9: ebb.v1.Update.edition:type_name -> ebb.v1.Edition
-	26, // 10: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
-	21, // 11: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
-	27, // 12: ebb.v1.Update.users:type_name -> ebb.v1.UserList
-	28, // 13: ebb.v1.Update.erased:type_name -> ebb.v1.ErasedKeys
-	29, // 14: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
-	30, // 15: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
+	28, // 10: ebb.v1.Update.rules:type_name -> ebb.v1.Policy
+	23, // 11: ebb.v1.Update.nodes:type_name -> ebb.v1.Node
+	29, // 12: ebb.v1.Update.users:type_name -> ebb.v1.UserList
+	30, // 13: ebb.v1.Update.erased:type_name -> ebb.v1.ErasedKeys
+	31, // 14: ebb.v1.Report.status:type_name -> ebb.v1.NodeStatus
+	32, // 15: ebb.v1.Report.ranges:type_name -> ebb.v1.RangeState
 	4,  // 16: ebb.v1.Report.edition:type_name -> ebb.v1.Edition
-	5,  // 17: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
-	31, // 18: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
-	25, // 19: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
-	32, // 20: ebb.v1.ReportResult.epoch:type_name -> ebb.v1.Epoch
-	13, // 21: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
-	33, // 22: ebb.v1.Control.share_epoch:type_name -> ebb.v1.ShareEpoch
-	14, // 23: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
-	16, // 24: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
-	17, // 25: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
-	19, // 26: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
-	20, // 27: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
-	18, // 28: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
-	14, // 29: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
-	6,  // 30: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
-	20, // 31: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
-	5,  // 32: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
-	34, // 33: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
-	35, // 34: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
-	36, // 35: ebb.v1.PinRecord.granted:type_name -> ebb.v1.Span
-	4,  // 36: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
-	26, // 37: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
-	21, // 38: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
-	37, // 39: ebb.v1.Known.users:type_name -> ebb.v1.User
-	25, // 40: ebb.v1.Known.meta:type_name -> ebb.v1.Route
-	28, // 41: ebb.v1.Known.erased:type_name -> ebb.v1.ErasedKeys
-	25, // 42: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
-	21, // 43: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
-	25, // 44: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
-	15, // 45: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
-	15, // 46: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
-	4,  // 47: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	7,  // 17: ebb.v1.Report.capacity:type_name -> ebb.v1.Capacity
+	5,  // 18: ebb.v1.ReportResult.update:type_name -> ebb.v1.Update
+	33, // 19: ebb.v1.ReportResult.orders:type_name -> ebb.v1.Order
+	27, // 20: ebb.v1.ReportResult.meta:type_name -> ebb.v1.Route
+	34, // 21: ebb.v1.ReportResult.epoch:type_name -> ebb.v1.Epoch
+	22, // 22: ebb.v1.Control.take_over:type_name -> ebb.v1.Control.TakeOver
+	14, // 23: ebb.v1.Control.nudge:type_name -> ebb.v1.Control.Nudge
+	35, // 24: ebb.v1.Control.share_epoch:type_name -> ebb.v1.ShareEpoch
+	15, // 25: ebb.v1.Control.meet:type_name -> ebb.v1.Control.Meet
+	17, // 26: ebb.v1.Control.survey:type_name -> ebb.v1.Control.Survey
+	18, // 27: ebb.v1.Control.publish:type_name -> ebb.v1.Control.Publish
+	20, // 28: ebb.v1.Control.reserve:type_name -> ebb.v1.Control.Reserve
+	21, // 29: ebb.v1.Control.test_link:type_name -> ebb.v1.Control.TestLink
+	19, // 30: ebb.v1.Control.compare_users:type_name -> ebb.v1.Control.CompareUsers
+	15, // 31: ebb.v1.ControlResult.meet:type_name -> ebb.v1.Control.Meet
+	6,  // 32: ebb.v1.ControlResult.survey:type_name -> ebb.v1.Report
+	21, // 33: ebb.v1.ControlResult.test_link:type_name -> ebb.v1.Control.TestLink
+	5,  // 34: ebb.v1.ControlResult.later_users:type_name -> ebb.v1.Update
+	36, // 35: ebb.v1.ControlResult.keeper:type_name -> ebb.v1.KeeperState
+	37, // 36: ebb.v1.PinRecord.pin:type_name -> ebb.v1.Pin
+	38, // 37: ebb.v1.PinRecord.granted:type_name -> ebb.v1.Span
+	4,  // 38: ebb.v1.Known.edition:type_name -> ebb.v1.Edition
+	28, // 39: ebb.v1.Known.policy:type_name -> ebb.v1.Policy
+	23, // 40: ebb.v1.Known.nodes:type_name -> ebb.v1.Node
+	39, // 41: ebb.v1.Known.users:type_name -> ebb.v1.User
+	27, // 42: ebb.v1.Known.meta:type_name -> ebb.v1.Route
+	30, // 43: ebb.v1.Known.erased:type_name -> ebb.v1.ErasedKeys
+	27, // 44: ebb.v1.Control.Nudge.meta:type_name -> ebb.v1.Route
+	23, // 45: ebb.v1.Control.Meet.nodes:type_name -> ebb.v1.Node
+	27, // 46: ebb.v1.Control.Meet.meta:type_name -> ebb.v1.Route
+	16, // 47: ebb.v1.Control.Meet.notice:type_name -> ebb.v1.Control.Notice
+	16, // 48: ebb.v1.Control.Meet.notices:type_name -> ebb.v1.Control.Notice
+	4,  // 49: ebb.v1.Control.CompareUsers.edition:type_name -> ebb.v1.Edition
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -1855,7 +2040,8 @@ func file_control_proto_init() {
 	file_epochs_proto_init()
 	file_erasure_proto_init()
 	file_users_proto_init()
-	file_control_proto_msgTypes[7].OneofWrappers = []any{
+	file_control_proto_msgTypes[8].OneofWrappers = []any{
+		(*Control_TakeOver_)(nil),
 		(*Control_Nudge_)(nil),
 		(*Control_ShareEpoch)(nil),
 		(*Control_Meet_)(nil),
@@ -1871,7 +2057,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

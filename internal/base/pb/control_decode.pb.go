@@ -144,6 +144,31 @@ func (m *Report) decode(data []byte, borrow bool) error {
 			for end := unpack(&d, wireVarint, &m.Lost); d.before(end); {
 				m.Lost = append(m.Lost, uint32(d.varint()))
 			}
+		case 4400:
+			d.check(orNew(&m.Capacity).decode(d.delimited(), borrow))
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *Capacity) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *Capacity) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *Capacity) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Idle = uint32(d.varint())
+		case 2:
+			m.Usable = uint32(d.varint())
+		case 3:
+			m.Starved = int64(d.varint())
+		case 4:
+			m.RoundTrip = int64(d.varint())
+		case 5:
+			m.Memory = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}
@@ -180,6 +205,13 @@ func (m *Control) decode(data []byte, borrow bool) error {
 	d := decoder{data: data, borrow: borrow}
 	for d.next() {
 		switch d.field {
+		case 4400:
+			v, ok := m.Op.(*Control_TakeOver_)
+			if !ok {
+				v = new(Control_TakeOver_)
+				m.Op = v
+			}
+			d.check(orNew(&v.TakeOver).decode(d.delimited(), borrow))
 		case 1:
 			v, ok := m.Op.(*Control_Nudge_)
 			if !ok {
@@ -376,6 +408,25 @@ func (m *Control_TestLink) decode(data []byte, borrow bool) error {
 			m.Suspect = d.varint() != 0
 		case 3:
 			m.Passed = d.varint()
+		default:
+			d.unknown(&m.unknownFields)
+		}
+	}
+	return d.err
+}
+
+func (m *Control_TakeOver) UnmarshalVT(data []byte) error       { return m.decode(data, false) }
+func (m *Control_TakeOver) UnmarshalVTUnsafe(data []byte) error { return m.decode(data, true) }
+func (m *Control_TakeOver) decode(data []byte, borrow bool) error {
+	d := decoder{data: data, borrow: borrow}
+	for d.next() {
+		switch d.field {
+		case 1:
+			m.Job = d.varint()
+		case 2:
+			m.Takeovers = d.varint()
+		case 3:
+			m.Starved = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

@@ -153,6 +153,7 @@ func (m *Report) CloneVT() *Report {
 	r.Full = m.Full
 	r.Term = m.Term
 	r.Edition = m.Edition.CloneVT()
+	r.Capacity = m.Capacity.CloneVT()
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*RangeState, len(rhs))
 		for k, v := range rhs {
@@ -173,6 +174,27 @@ func (m *Report) CloneVT() *Report {
 }
 
 func (m *Report) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *Capacity) CloneVT() *Capacity {
+	if m == nil {
+		return (*Capacity)(nil)
+	}
+	r := new(Capacity)
+	r.Idle = m.Idle
+	r.Usable = m.Usable
+	r.Starved = m.Starved
+	r.RoundTrip = m.RoundTrip
+	r.Memory = m.Memory
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Capacity) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -365,6 +387,25 @@ func (m *Control_TestLink) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Control_TakeOver) CloneVT() *Control_TakeOver {
+	if m == nil {
+		return (*Control_TakeOver)(nil)
+	}
+	r := new(Control_TakeOver)
+	r.Job = m.Job
+	r.Takeovers = m.Takeovers
+	r.Starved = m.Starved
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Control_TakeOver) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Control) CloneVT() *Control {
 	if m == nil {
 		return (*Control)(nil)
@@ -382,6 +423,15 @@ func (m *Control) CloneVT() *Control {
 
 func (m *Control) CloneMessageVT() proto.Message {
 	return m.CloneVT()
+}
+
+func (m *Control_TakeOver_) CloneVT() isControl_Op {
+	if m == nil {
+		return (*Control_TakeOver_)(nil)
+	}
+	r := new(Control_TakeOver_)
+	r.TakeOver = m.TakeOver.CloneVT()
+	return r
 }
 
 func (m *Control_Nudge_) CloneVT() isControl_Op {
@@ -985,6 +1035,20 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Capacity != nil {
+		size, err := m.Capacity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.Lost) > 0 {
 		var pksize2 int
 		for _, num := range m.Lost {
@@ -1051,6 +1115,64 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Capacity) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Capacity) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Capacity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Memory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Memory))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.RoundTrip != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTrip))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Starved != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Starved))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Usable != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Usable))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Idle != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Idle))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1563,6 +1685,59 @@ func (m *Control_TestLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Control_TakeOver) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Control_TakeOver) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Control_TakeOver) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Starved {
+		i--
+		if m.Starved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Takeovers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Takeovers))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Job != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Job))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Control) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1756,6 +1931,29 @@ func (m *Control_ShareEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Control_TakeOver_) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Control_TakeOver_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.TakeOver != nil {
+		size, err := m.TakeOver.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -2277,6 +2475,35 @@ func (m *Report) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Capacity != nil {
+		l = m.Capacity.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Capacity) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Idle != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Idle))
+	}
+	if m.Usable != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Usable))
+	}
+	if m.Starved != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Starved))
+	}
+	if m.RoundTrip != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTrip))
+	}
+	if m.Memory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Memory))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2457,6 +2684,25 @@ func (m *Control_TestLink) SizeVT() (n int) {
 	return n
 }
 
+func (m *Control_TakeOver) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Job != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Job))
+	}
+	if m.Takeovers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Takeovers))
+	}
+	if m.Starved {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Control) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2563,6 +2809,18 @@ func (m *Control_ShareEpoch) SizeVT() (n int) {
 	if m.ShareEpoch != nil {
 		l = m.ShareEpoch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Control_TakeOver_) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.TakeOver != nil {
+		l = m.TakeOver.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
 }

@@ -77,6 +77,8 @@ const (
 	GateTurns Gate = Version7
 	// GateDraftNonces is for DraftTxn.nonce. It would leave that out of the transaction's id, and so commit the transaction again.
 	GateDraftNonces Gate = Version7
+	// GateJobPlaces is for Lookup.job and Control.take_over, which it would refuse.
+	GateJobPlaces Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

@@ -6,7 +6,7 @@
 // From reports the leader keeps a picture: who is up, and the directory of ranges. The picture is
 // soft state, which each new leader rebuilds from one round of full reports. From the picture it
 // answers lookups and status, plans placement, and finishes decommissioning. It also moves the
-// retention horizon, expires pins, and finds a coordinator for each orphaned rewind.
+// retention horizon, expires pins, and chooses the nodes that plan and coordinate rewinds.
 //
 // Nothing here is needed for a right answer. A deposed leader that carries on for a while sends
 // orders that ranges check against their own generation, and changes records only by transactions.
@@ -30,6 +30,7 @@ type Config struct {
 	Runtime sched.Runtime
 	Logger  *slog.Logger
 	Clock   *hlc.Clock
+	Node    uint32
 	Meta    *meta.DB
 	// MetaRoute returns the route of the node's meta replica, if any, and whether it leads.
 	MetaRoute func() (*pb.Route, bool)
@@ -86,6 +87,8 @@ func (c *Controller) Handle(ctx context.Context, req *pb.Request) (*pb.Response,
 	case req.GetJoin() != nil:
 		result, err := l.join(ctx, req.GetJoin().Node)
 		return &pb.Response{Result: &pb.Response_Join{Join: result}}, err
+	case req.GetLookup().GetJob() != nil:
+		return &pb.Response{Result: &pb.Response_Lookup{Lookup: &pb.LookupResult{Planner: c.Place(req.GetLookup().Job)}}}, nil
 	case req.GetLookup() != nil:
 		routes := l.routes(ctx, req.GetLookup().Span, req.GetLookup().Limit)
 		return &pb.Response{Result: &pb.Response_Lookup{Lookup: &pb.LookupResult{Routes: routes}}}, nil

@@ -53,6 +53,7 @@ type leader struct {
 	stuck   []*pb.Problem
 	spread  spread
 	repairs placement.Progress
+	jobs    placement.Jobs
 	// rebuildSeen is when this leader first saw each request to rebuild a node.
 	rebuildSeen map[uint32]time.Duration
 }

@@ -22,7 +22,8 @@ type picture struct {
 }
 
 type heard struct {
-	status *pb.NodeStatus // nil before the first report
+	status   *pb.NodeStatus // nil before the first report
+	capacity *pb.Capacity
 	// at is the time of the last report, or else when the node was first missed.
 	at time.Duration
 }
@@ -35,7 +36,7 @@ func newPicture() *picture {
 // take enters a report, and reports whether any route changed.
 func (p *picture) take(now time.Duration, r *pb.Report) bool {
 	id := r.Status.Node.Id
-	p.nodes[id] = &heard{status: r.Status, at: now}
+	p.nodes[id] = &heard{status: r.Status, capacity: r.Capacity, at: now}
 	return p.record(now, id, r.Ranges, r.Full)
 }
 

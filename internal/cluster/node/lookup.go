@@ -19,12 +19,18 @@ const (
 	metaPatience      = 3 * time.Second
 	downMetaPatience  = 250 * time.Millisecond
 	routeMetaPatience = time.Second
+	placePatience     = 250 * time.Millisecond
 )
 
 // serveLookup answers from the cache if that is complete, and otherwise from whatever can be fetched.
 func (m *member) serveLookup(ctx context.Context, req *pb.Request) (*pb.Response, error) {
 	l, cache, result := req.GetLookup(), m.router.Directory(), m.describeCluster(req.GetLookup())
 	resp, span := &pb.Response{Result: &pb.Response_Lookup{Lookup: result}}, l.GetSpan()
+	if l.GetJob() != nil { // any node will do if the meta leader is slow to name one
+		placed, _ := m.askMeta(ctx, placePatience, &pb.Request{Op: &pb.Request_Lookup{Lookup: &pb.Lookup{Job: l.Job}}})
+		result.Planner = placed.GetLookup().GetPlanner()
+		return resp, nil
+	}
 	if span == nil {
 		return resp, nil
 	}
@@ -63,6 +69,7 @@ func (m *member) serveLookup(ctx context.Context, req *pb.Request) (*pb.Response
 func (m *member) describeCluster(l *pb.Lookup) *pb.LookupResult {
 	known := m.known.Load()
 	result := &pb.LookupResult{Cluster: m.cluster, Meta: m.router.Directory().Meta(), Retention: known.Policy.Settings.Retention, Packs: true}
+	result.Places = known.Policy.Allows(pb.GateJobPlaces)
 	if l.GetWithNodes() {
 		result.Nodes = known.Nodes
 	}

@@ -145,10 +145,11 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.rounds = m.newRounds()
 	m.router.SetTimekeepers(m.rounds)
 	m.jobs = rewind.New(rewind.Config{
-		Runtime: m.rt, Router: m.router, FixRouter: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.Memory / 3,
+		Runtime: m.rt, Router: m.router, FixRouter: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: m.planMemory(),
 		Disk:      &spill.Folder{FS: cfg.FS, Dir: n.folder.dir},
 		Simulated: cfg.Simulated, LifeSized: cfg.LifeSized, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
 		Nodes: m.router.Directory().NodeCount, MayLackErasures: func() bool { return m.store.MayLackErasures() }, Backups: func() fix.Backups { return m.backups },
+		Places: jobPlaces{m},
 	})
 	m.coordinator = txn.New(txn.Config{
 		Runtime: m.rt, Router: m.router, Clock: n.clock, Logger: m.log, DecideFence: m.jobs.ResolveFence, Rounds: m.rounds,
@@ -167,7 +168,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 		return n.folder.storeFailed(err)
 	}
 	m.control = control.New(m.ctx, n.tasks, control.Config{
-		Runtime: m.rt, Logger: m.log, Clock: n.clock, Meta: m.records, MetaRoute: m.store.MetaRoute, MetaBehind: m.store.MetaBehind,
+		Runtime: m.rt, Logger: m.log, Clock: n.clock, Node: m.id, Meta: m.records, MetaRoute: m.store.MetaRoute, MetaBehind: m.store.MetaBehind,
 		Call: m.router.Node, Greet: n.greet, Adopt: m.adoptJobs, Steward: m.steward,
 		Heard: func() *pb.Edition { return m.known.Load().Edition },
 	})

@@ -68,6 +68,8 @@ type Config struct {
 	RunRecord runrecord.Record
 	// Withheld is store.Config's.
 	Withheld func() time.Duration
+	// Cores, if set, says how the process's cores were used in the last second, or has All 0. It must not block.
+	Cores func() Cores
 	// Usage, if set, measures the process.
 	Usage func() (cpuSeconds float64, peakMemory uint64)
 	// CertExpires, if set, returns when the node's certificate runs out.

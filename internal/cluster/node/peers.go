@@ -36,6 +36,8 @@ func (m *member) answerPeer(ctx context.Context, c *pb.Control) (*pb.ControlResu
 		news := m.news(op.Meet.GetHighest()) // no older than the losses that have ended other notices
 		news.Nodes, news.Notices = append(news.Nodes, m.dismissals(op.Meet.GetNodes())...), standing
 		return &pb.ControlResult{Meet: news}, nil
+	case *pb.Control_TakeOver_:
+		return &pb.ControlResult{}, m.jobs.TakeOver(ctx, op.TakeOver)
 	case *pb.Control_CompareUsers_:
 		later, err := m.laterUsers(op.CompareUsers.GetEdition())
 		return &pb.ControlResult{LaterUsers: later}, err

@@ -51,6 +51,7 @@ type reporter struct {
 	met atomic.Bool
 	// revision is that of the last address that this process has started with or claimed.
 	revision uint32
+	capacity capacity
 }
 
 func newReporter(m *member) *reporter {
@@ -241,6 +242,7 @@ func (r *reporter) compose(ctx context.Context) (report *pb.Report, err error) {
 	r.changes = nil
 	known := r.known.Load()
 	report.Edition, report.Lost = known.Edition, known.Unrecorded
+	report.Capacity = r.measureCapacity()
 	return report, nil
 }
 

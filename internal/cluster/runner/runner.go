@@ -4,7 +4,7 @@
 // takeovers. A coordinator changes it only in transactions that check both, so one that has been replaced can change nothing.
 //
 // This package has the rest. While a job runs it has a second record, its beat, which the coordinator keeps rewriting.
-// The meta range's leader reads the beats, and takes over the jobs that have gone quiet. Taking a job from a live
+// The meta range's leader reads the beats, and has the jobs that have gone quiet taken over. Taking a job from a live
 // coordinator costs time and nothing else, so a clock that jumps does no harm.
 package runner
 

@@ -95,6 +95,8 @@ type call struct {
 	causes                     []cause
 	// metGateway says that the last answer of a round, even a refusal, came through one.
 	metGateway bool
+	// job is set if the call is for a preview, a rewind or a freeze.
+	job *jobCall
 }
 
 // cause is the latest reason why a target did not serve the call.

@@ -118,6 +118,7 @@ func (r *Router) absorb(resp *pb.Response) *pb.Span {
 	if r.cfg.Self == 0 {
 		yields = (*trouble).hopeless
 	}
+	r.planners.placed.Store(result.GetPlaces())
 	if r.packs.Store(result.GetPacks()); len(result.GetNodes()) > 0 {
 		r.dir.mergeNodes(result.Nodes, false)
 		r.nodesDue.Store(int64(r.rt.Mono() + nodesLife))

@@ -30,6 +30,7 @@ func (r *Router) Any(ctx context.Context, req *pb.Request) (*pb.Response, error)
 			return nil, err
 		}
 	}
+	c.findPlanner()
 	for c.timeLeft() > 0 {
 		if resp, err := c.round(false); resp != nil || err != nil {
 			// A client that has named no key has made no lookup. It needs the nodes' addresses in case its gateway dies.
@@ -58,7 +59,7 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 		}
 	}
 	local := c.req.GetLookup() != nil || c.req.GetInstant() != nil
-	for to := range c.r.candidates(c.planner(), local, anyone) {
+	for to := range c.r.candidates(c.job.planner(), local, anyone) {
 		timeout := c.timeLeft()
 		if timeout == 0 {
 			break
@@ -74,7 +75,7 @@ func (c *call) round(anyone bool) (*pb.Response, error) {
 			resp = c.try(to, max(c.timeLeft(), time.Millisecond))
 		}
 		c.metGateway = resp.Gateway
-		if c.notePlanner(to, resp); resp.Error == nil {
+		if c.job.note(to, resp); resp.Error == nil {
 			if !anyone && (to.node == 0 || to.node != c.r.cfg.Self) {
 				c.favour(to)
 			}

@@ -100,9 +100,8 @@ type Router struct {
 	// favourite last answered a request that any node could. Staying with it saves connections.
 	favourite atomic.Pointer[target]
 	// fallen is the last favourite that could not reach a range, until it serves again. It may be cut off and still answer lookups.
-	fallen atomic.Pointer[target]
-	// planner is the node that has the plan of the last preview.
-	planner atomic.Pointer[target]
+	fallen   atomic.Pointer[target]
+	planners planners
 	// probes counts the ranges that are being polled for a leader.
 	probes  atomic.Int64
 	replies *sync.Pool

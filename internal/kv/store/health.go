@@ -56,9 +56,10 @@ type ailment struct {
 type health struct {
 	judge slow.Judge
 	// stopping makes the node reluctant to lead.
-	stopping bool
-	pace     outpacing
-	trusted  atomic.Bool
+	stopping  bool
+	pace      outpacing
+	trusted   atomic.Bool
+	roundTrip atomic.Int64
 	// awaited is what AwaitNodes was last given, or nil for none.
 	awaited atomic.Pointer[[]uint32]
 }
@@ -101,6 +102,9 @@ func (s *Store) Serving() bool { return !s.aside() }
 
 // Ailing reports whether the node has found itself slow, or worse.
 func (s *Store) Ailing() bool { return s.ailment().why != "" }
+
+// RoundTrip returns the time of one to the node's nearer neighbours, or 0.
+func (s *Store) RoundTrip() time.Duration { return time.Duration(s.health.roundTrip.Load()) }
 
 // checkAside returns an error while the node is playing dead.
 func (res *resources) checkAside() *pb.Error {
@@ -155,6 +159,7 @@ func (s *Store) checkHealth() {
 		steal = s.cfg.Withheld()
 	}
 	h.judge.Tick(s.now(), steal)
+	h.roundTrip.Store(int64(h.judge.RoundTrip()))
 	var found *ailment
 	if why := h.judge.Why(); why != "" {
 		found = &ailment{leadNothing, "is slow: " + why}

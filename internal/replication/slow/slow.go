@@ -188,6 +188,9 @@ func (j *Judge) decide(now time.Duration, why string, well bool) {
 // Why says how the node is slow, or returns "".
 func (j *Judge) Why() string { return j.why }
 
+// RoundTrip returns the time of one to the nearer neighbours, or 0.
+func (j *Judge) RoundTrip() time.Duration { return j.own(roundTrip, (*series).recentMedian) }
+
 // SlowestSync returns the longest that a sync has lately taken, here or on a neighbour.
 func (j *Judge) SlowestSync() time.Duration {
 	slowest := j.disk.recentWorst()

@@ -107,10 +107,11 @@ func Start(config Config) (_ *Server, err error) {
 	speedUpCode(config.Memory)
 	advertise := cmp.Or(config.Advertise, listener.Addr().String())
 	requests := transport.NewMemory(requestMemory(config.Memory))
+	cpu := new(cpuMeter)
 	s.node, err = node.Start(node.Config{
 		Runtime: sched.Real, FS: slowdisk.New(blocking.FS, config.Tuning.WriteRate), Dir: config.Dir, Tuning: config.Tuning, RunRecord: record, Logger: config.Logger,
 		Address: advertise, Listens: acceptsAt(listener), Machine: machineAddresses(listener), Zone: config.Zone, Version: config.Version, Join: config.Join, Memory: config.Memory, Answers: requests, Backups: config.Backups,
-		Network: s.pool, SendPacket: s.pool.SendPacket, NoteVersion: s.pool.SetClusterVersion, Loop: s.poller, Usage: usage, Withheld: new(stealMeter).withheld, CertExpires: certExpires, Fatal: config.Fatal, ThinSlices: config.ThinSlices,
+		Network: s.pool, SendPacket: s.pool.SendPacket, NoteVersion: s.pool.SetClusterVersion, Loop: s.poller, Usage: usage, Withheld: cpu.withheld, Cores: cpu.cores, CertExpires: certExpires, Fatal: config.Fatal, ThinSlices: config.ThinSlices,
 	})
 	if err != nil {
 		s.pool.Close()
