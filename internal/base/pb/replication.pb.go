@@ -552,7 +552,9 @@ type Pace struct {
 	// For how long the peer's heartbeats have been overdue, in all.
 	Stalled int64 `protobuf:"varint,2,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The sender's recent figures for its syncs, round trips, stalls and withheld CPU. Release 0.5.0 has no use for the last.
-	Figures       []int64 `protobuf:"varint,3,rep,packed,name=figures,proto3" json:"figures,omitempty"`
+	Figures []int64 `protobuf:"varint,3,rep,packed,name=figures,proto3" json:"figures,omitempty"`
+	// The sender has been well for a while, and only stays back because its cluster is large. A node that ignores this loses only time.
+	Resting       bool `protobuf:"varint,4400,opt,name=resting,proto3" json:"resting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,13 @@ func (x *Pace) GetFigures() []int64 {
 		return x.Figures
 	}
 	return nil
+}
+
+func (x *Pace) GetResting() bool {
+	if x != nil {
+		return x.Resting
+	}
+	return false
 }
 
 // ClosedSet closes one timestamp for every idle range that the sender leads and the peer follows.
@@ -1735,11 +1744,12 @@ const file_replication_proto_rawDesc = "" +
 	"\fhighest_runs\x18* \x01(\bR\vhighestRuns\x12\x18\n" +
 	"\aadopted\x18+ \x01(\bR\aadopted\x12 \n" +
 	"\x04pace\x18, \x01(\v2\f.ebb.v1.PaceR\x04pace\x12\x10\n" +
-	"\x03lag\x18- \x01(\x03R\x03lag\"V\n" +
+	"\x03lag\x18- \x01(\x03R\x03lag\"q\n" +
 	"\x04Pace\x12\x1a\n" +
 	"\breturned\x18\x01 \x01(\x03R\breturned\x12\x18\n" +
 	"\astalled\x18\x02 \x01(\x03R\astalled\x12\x18\n" +
-	"\afigures\x18\x03 \x03(\x03R\afigures\"z\n" +
+	"\afigures\x18\x03 \x03(\x03R\afigures\x12\x19\n" +
+	"\aresting\x18\xb0\" \x01(\bR\aresting\"z\n" +
 	"\tClosedSet\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04full\x18\x02 \x01(\bR\x04full\x12\x0e\n" +

@@ -119,6 +119,8 @@ func (m *Pace) decode(data []byte, borrow bool) error {
 			for end := unpack(&d, wireVarint, &m.Figures); d.before(end); {
 				m.Figures = append(m.Figures, int64(d.varint()))
 			}
+		case 4400:
+			m.Resting = d.varint() != 0
 		default:
 			d.unknown(&m.unknownFields)
 		}

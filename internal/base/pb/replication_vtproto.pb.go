@@ -102,6 +102,7 @@ func (m *Pace) CloneVT() *Pace {
 	r := new(Pace)
 	r.Returned = m.Returned
 	r.Stalled = m.Stalled
+	r.Resting = m.Resting
 	if rhs := m.Figures; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -807,6 +808,20 @@ func (m *Pace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Resting {
+		i--
+		if m.Resting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Figures) > 0 {
 		var pksize2 int
@@ -2026,6 +2041,9 @@ func (m *Pace) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Resting {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n

@@ -158,6 +158,8 @@ func (s *Store) checkHealth() {
 	if s.cfg.Withheld != nil {
 		steal = s.cfg.Withheld()
 	}
+	others, _ := s.cfg.Others()
+	h.judge.NoteClusterSize(1 + len(others))
 	h.judge.Tick(s.now(), steal)
 	h.roundTrip.Store(int64(h.judge.RoundTrip()))
 	var found *ailment

@@ -52,6 +52,8 @@ type link struct {
 	stalled time.Duration
 	// shed says that it has given up its leaderships, and that its links were slow when it did or have been since.
 	shed bool
+	// reluctant says that it leads nothing, for whatever reason.
+	reluctant bool
 
 	// A second ends only with a heartbeat, so an outage of any length spoils just one.
 	second second
@@ -82,7 +84,8 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 		l.stalled += gap - lease.Interval
 	}
 	l.sent, l.heard, l.figures = time.Duration(h.Sent), now, h.Pace.GetFigures()
-	l.shed = h.Reluctant && (l.shed || l.exceedsMargin(roundTrip) || l.exceedsMargin(stalls))
+	l.reluctant = h.Reluctant
+	l.shed = h.Reluctant && !h.Pace.GetResting() && (l.shed || l.exceedsMargin(roundTrip) || l.exceedsMargin(stalls))
 	s := &l.second
 	if returned := time.Duration(h.Pace.GetReturned()); returned != 0 {
 		took := max(now-returned, 1) // the two clocks' rates differ

@@ -75,6 +75,11 @@ const (
 	// A node stays slow until it has been well for firstProof. That doubles, up to longestProof, if it
 	// relapses within longestProof: its leaderships may be what makes it slow.
 	firstProof, longestProof = 10 * time.Second, 10 * time.Minute
+	// A large cluster does not miss a few leaders, and always has a machine that is slow now and then. So a node that has passed its proof
+	// rests until it has been well for restPerNode for each node past smallCluster, or for longestRest.
+	// It does not while one neighbour in crowdedOneIn leads nothing.
+	restPerNode, longestRest   = 5 * time.Second, 5 * time.Minute
+	smallCluster, crowdedOneIn = 12, 5
 )
 
 // Judge is one node's opinion of itself.
@@ -97,6 +102,14 @@ type Judge struct {
 	network bool
 	// unwell is when it was last not well, and proof how long after that it stays slow.
 	unwell, proof time.Duration
+	// rest is as long as that may last in a cluster of this size. resting says that only it keeps the node slow.
+	rest    time.Duration
+	resting bool
+}
+
+// NoteClusterSize takes the number of nodes.
+func (j *Judge) NoteClusterSize(nodes int) {
+	j.rest = min(time.Duration(nodes-smallCluster)*restPerNode, longestRest)
 }
 
 // Synced takes the time and the size of a sync of the log.
@@ -180,9 +193,21 @@ func (j *Judge) decide(now time.Duration, why string, well bool) {
 		j.why, j.unwell = why, now
 	case j.why != "" && !well:
 		j.unwell = now
-	case now-j.unwell >= j.proof:
+	case now-j.unwell >= j.proof && (now-j.unwell >= j.rest || j.crowded()):
 		j.why = ""
 	}
+	j.resting = j.why != "" && now-j.unwell >= j.proof
+}
+
+// crowded reports whether so many neighbours lead nothing that the others could be short of cores.
+func (j *Judge) crowded() bool {
+	reluctant := 0
+	for _, l := range j.links {
+		if l.reluctant {
+			reluctant++
+		}
+	}
+	return reluctant*crowdedOneIn >= len(j.links)
 }
 
 // Why says how the node is slow, or returns "".
@@ -248,7 +273,7 @@ func rounded(d time.Duration) time.Duration {
 
 // Tell returns what a heartbeat to a neighbour carries.
 func (j *Judge) Tell(node uint32, now time.Duration) *pb.Pace {
-	pace := &pb.Pace{Figures: j.figures}
+	pace := &pb.Pace{Figures: j.figures, Resting: j.resting}
 	if l := j.links[node]; l != nil {
 		pace.Returned, pace.Stalled = int64(l.sent+now-l.heard), int64(l.stalled)
 	}
