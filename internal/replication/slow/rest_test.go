@@ -1,6 +1,7 @@
 package slow
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -53,5 +54,25 @@ func TestRestingNodeHidesNoNeighboursNetwork(t *testing.T) {
 	c.nodes[1].loseEvery = 4
 	if slow := c.run(10 * time.Second); slow != "01" {
 		t.Errorf("the slow nodes are %q", slow)
+	}
+}
+
+func TestStallsThatWithheldCPUExplainsMustLastInALargeCluster(t *testing.T) {
+	c := partOfLarge(t)
+	n := c.nodes[1]
+	n.steal, n.losePerSecond = 400*ms, 4
+	c.run(7 * time.Second)
+	n.steal, n.losePerSecond = 0, 0
+	if c.run(15 * time.Second); n.Why() != "" {
+		t.Errorf("after a short spell, %s", n.Why())
+	}
+	n.steal, n.losePerSecond = 200*ms, 2
+	if c.run(30 * time.Second); !strings.HasPrefix(n.Why(), "its network stalls") {
+		t.Errorf("after a long one, the verdict is %q", n.Why())
+	}
+	n = c.nodes[2]
+	n.steal, n.sync = 200*ms, 400*ms
+	if c.run(5 * time.Second); n.Why() == "" {
+		t.Error("a little withheld CPU has excused a very slow disk")
 	}
 }

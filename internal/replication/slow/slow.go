@@ -80,6 +80,8 @@ const (
 	// It does not while one neighbour in crowdedOneIn leads nothing.
 	restPerNode, longestRest   = 5 * time.Second, 5 * time.Minute
 	smallCluster, crowdedOneIn = 12, 5
+	// notablyWithheld is how much of a second must be withheld to explain other figures.
+	notablyWithheld = 150 * time.Millisecond
 )
 
 // Judge is one node's opinion of itself.
@@ -161,12 +163,23 @@ func (j *Judge) Tick(now, steal time.Duration) {
 		if j.over[m]++; !known || usual <= limit {
 			j.over[m] = 0
 		}
-		if slow := j.over[m] > measured[m].patience || known && usual > 2*limit; slow && why == "" && !j.mayBeInherited(m, now) {
+		slow := j.over[m] > measured[m].patience || known && usual > 2*limit
+		if j.mayBeWithheld(m, usual-limit) {
+			slow = j.over[m] > measured[withheld].patience
+		}
+		if slow && why == "" && !j.mayBeInherited(m, now) {
 			why, j.network = fmt.Sprintf(measured[m].words, rounded(usual), rounded(others)), m.ofLinks()
 		}
 		well = well && (!known || usual <= limit/2)
 	}
 	j.decide(now, why, well)
+}
+
+// mayBeWithheld reports whether the excess of a figure could come from withheld CPU, which delays syncs and heartbeats too.
+// In a large cluster some node always has such a spell, and it ends before the leaders have moved.
+func (j *Judge) mayBeWithheld(m measure, excess time.Duration) bool {
+	worst := slices.Max(j.cpu[:])
+	return j.rest > 0 && m != withheld && worst > max(excess, notablyWithheld)
 }
 
 // mayBeInherited reports whether a bad figure could come from a backlog, or the load that a neighbour has just shed. Heartbeats
