@@ -386,5 +386,5 @@ func (p *Plan) parallel(ctx context.Context, n, width int, f func(ctx context.Co
 
 // parallel calls f for 0 to n-1, and returns the first error. That ends the others.
 func (e *Env) parallel(ctx context.Context, n, width int, f func(ctx context.Context, i int) error) error {
-	return sched.FirstError(ctx, e.Runtime, n, width, f)
+	return sched.FirstError(route.FanOut(ctx, n), e.Runtime, n, width, f)
 }

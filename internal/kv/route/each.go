@@ -111,7 +111,7 @@ func (r *Router) Each(ctx context.Context, spans []*pb.Span, width int, f func(c
 	if err != nil {
 		return err
 	}
-	o := &fanOut{r: r, ctx: ctx, f: f, width: max(width, 1), workers: 1, others: sched.NewGroup(r.rt)}
+	o := &fanOut{r: r, ctx: FanOut(ctx, len(parts)), f: f, width: max(width, 1), workers: 1, others: sched.NewGroup(r.rt)}
 	o.push(parts)
 	o.work()
 	o.others.Wait()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
@@ -29,6 +30,8 @@ type search struct {
 	spread  uint64
 	// load, if set, picks that replica.
 	load *scanLoad
+	// asked is the node of the latest try.
+	asked atomic.Uint32
 
 	// The round so far. It starts afresh when a newer generation or term is heard of.
 	generation, term uint64
@@ -150,6 +153,7 @@ func (c *call) run(s *search) (*pb.Response, error) {
 			continue
 		}
 		s.load.add(node, 1)
+		s.asked.Store(node)
 		c.seg = seg
 		resp := c.tryInTurn(node, timeout, func() bool { return c.hasNews(s, seg.latest(), leader) })
 		if resp == nil {

@@ -8,7 +8,8 @@
 // finder.go fill it. call.go is one request, try.go sends it once, and judge.go decides what follows a failure.
 // replicas.go aims the tries at a range, and nodes.go at any node.
 // throttle.go holds tries back from a busy node. A full network is left to the transport's flow control. each.go divides
-// spans among ranges, wide.go asks many with a request for each node, and get.go and pages.go read across them.
+// spans among ranges, wide.go asks many with a request for each node, get.go and pages.go read across them,
+// and hedge.go asks again for the last pages.
 // identify.go keeps a client to one cluster, links.go knows which nodes are down, and relay.go takes tries round a
 // broken link. origin.go makes a change expire, and replay.go is the receiver's
 // guard against tries that are late or delivered twice.
@@ -148,11 +149,11 @@ func (r *Router) Seen() int64 { return r.clock.Now() }
 // outcome of either cannot be learned the error is UNKNOWN_OUTCOME. Every other operation must be
 // idempotent. A TimeoutMs set in req replaces the usual bound on each try.
 func (r *Router) Do(ctx context.Context, req *pb.Request) (*pb.Response, error) {
+	if req.GetPage() != nil {
+		return r.page(ctx, req)
+	}
 	var c call
 	c.init(ctx, r, req)
-	if req.GetPage() != nil {
-		return c.toReplica(&search{load: loadOf(ctx)})
-	}
 	return c.toRange()
 }
 

@@ -127,7 +127,7 @@ func (r *Router) Ask(ctx context.Context, d *Division, q Question) error {
 	if q.Width > 0 {
 		shares, a.width = q.Width, max(leastApart, q.Width/min(q.Width, max(1, len(d.shares))))
 	}
-	return a.all(ctx, d, shares)
+	return a.all(FanOut(ctx, len(d.shares)), d, shares)
 }
 
 // all asks the shares of a division, up to width at once.
@@ -152,7 +152,7 @@ func (a asking) share(ctx context.Context, s *share) error {
 	for len(rest) > 0 && s.node != 0 {
 		req, began := a.Request(rest), a.r.rt.Mono()
 		req.Wide, req.TimeoutMs = true, uint32(timeout.Milliseconds())
-		resp, _ := a.r.Node(ctx, s.node, req) // if there is a reason, the ranges will give it
+		resp, _ := a.node(ctx, s, rest, req) // if there is a reason, the ranges will give it
 		result := resp.GetWide()
 		if result == nil && left >= ManyRanges && timeout == tryTimeout && a.r.rt.Mono()-began >= timeout && req.GetPage() == nil {
 			timeout *= 4 // a node that has gone is noticed sooner
