@@ -45,14 +45,15 @@ func (r *reporter) measureCapacity() *pb.Capacity {
 		return nil
 	}
 	c.take(now, cores)
-	told := &pb.Capacity{Idle: uint32(1000 * c.idle), Usable: uint32(1000 * c.usable), RoundTrip: r.store.RoundTrip().Microseconds(), Memory: r.planMemory()}
+	told := &pb.Capacity{Idle: uint32(1000 * c.idle), Usable: uint32(1000 * c.usable), RoundTrip: r.store.RoundTrip().Microseconds(), Memory: r.node.cfg.planMemory()}
 	if c.starvedSince != 0 {
 		told.Starved = max((now - c.starvedSince).Microseconds(), 1)
 	}
 	return told
 }
 
-func (m *member) planMemory() int64 { return m.node.cfg.Memory / 3 }
+// planMemory returns the part of the memory that plans may take.
+func (c *Config) planMemory() int64 { return c.Memory / 3 }
 
 // jobPlaces implements rewind.Places.
 type jobPlaces struct{ m *member }

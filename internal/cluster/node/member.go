@@ -145,7 +145,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.rounds = m.newRounds()
 	m.router.SetTimekeepers(m.rounds)
 	m.jobs = rewind.New(rewind.Config{
-		Runtime: m.rt, Router: m.router, FixRouter: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: m.planMemory(),
+		Runtime: m.rt, Router: m.router, FixRouter: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.planMemory(),
 		Disk:      &spill.Folder{FS: cfg.FS, Dir: n.folder.dir},
 		Simulated: cfg.Simulated, LifeSized: cfg.LifeSized, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
 		Nodes: m.router.Directory().NodeCount, MayLackErasures: func() bool { return m.store.MayLackErasures() }, Backups: func() fix.Backups { return m.backups },
