@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
@@ -112,7 +113,15 @@ func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Res
 		p.mu.Unlock()
 		return refusal, retired
 	}
-	p.lastID++
+	if p.lastID++; knob.Table != nil && !p.pool.config.Node {
+		p.lastID = knob.NewID()
+		if s := knob.Of(p.lastID); s != nil {
+			*s = knob.Stamps{ID: p.lastID, Sent: knob.Now(), Kind: int64(len(req.GetTxn().GetThen()))}
+			if c.rows {
+				s.Kind = 3
+			}
+		}
+	}
 	p.calls[p.lastID] = c
 	p.bytes += size
 	p.soonest = min(p.soonest, c.expires)
@@ -393,6 +402,9 @@ func (p *peer) received() {
 	at := now()
 	p.mu.Lock()
 	for _, resp := range p.responses {
+		if s := knob.Of(resp.Id); s != nil {
+			s.Got = knob.Now()
+		}
 		c, ok := p.take(resp.Id)
 		if ok {
 			p.silence.answered(at - c.began)
