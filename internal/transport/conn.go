@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/transport/credit"
 	"github.com/ebbkv/ebb/internal/transport/socket"
@@ -242,11 +241,6 @@ func (c *conn) encode(buf []byte) []byte {
 		case f.kind == kindMark:
 			buf = appendMark(buf, c.mark)
 		default:
-			if r, ok := f.body.(*pb.Response); ok {
-				if s := knob.Of(r.Id); s != nil {
-					s.Written = knob.Now()
-				}
-			}
 			buf = appendMessage(appendHeader(buf, f.kind, f.size), f.body, f.size)
 		}
 		weight += f.weight()

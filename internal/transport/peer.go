@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
 )
@@ -113,15 +112,7 @@ func (p *peer) send(req *pb.Request, size int, long *transfer, done func(*pb.Res
 		p.mu.Unlock()
 		return refusal, retired
 	}
-	if p.lastID++; knob.Table != nil && !p.pool.config.Node {
-		p.lastID = knob.NewID()
-		if s := knob.Of(p.lastID); s != nil {
-			*s = knob.Stamps{ID: p.lastID, Sent: knob.Now(), Kind: int64(len(req.GetTxn().GetThen()))}
-			if c.rows {
-				s.Kind = 3
-			}
-		}
-	}
+	p.lastID++
 	p.calls[p.lastID] = c
 	p.bytes += size
 	p.soonest = min(p.soonest, c.expires)
@@ -402,9 +393,6 @@ func (p *peer) received() {
 	at := now()
 	p.mu.Lock()
 	for _, resp := range p.responses {
-		if s := knob.Of(resp.Id); s != nil {
-			s.Got = knob.Now()
-		}
 		c, ok := p.take(resp.Id)
 		if ok {
 			p.silence.answered(at - c.began)

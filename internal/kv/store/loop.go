@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
@@ -177,16 +176,6 @@ func (l *loop) turn(m *mail) {
 		call()
 	}
 	l.releaseSynced()
-	if e := knob.Get('E'); e != 0 {
-		if e&2 != 0 && len(l.stripes[0].mail.requests) >= 4 && l.pings.last != nil {
-			l.node.ping(l.pings.last)
-		}
-		if e&4 != 0 {
-			l.stripes[0].syncWaiters.release(l.synced)
-		}
-		l.node.flushPackets()
-		l.runner.(interface{ WriteUrgent() }).WriteUrgent()
-	}
 	for _, q := range m.requests {
 		l.admit(q)
 	}

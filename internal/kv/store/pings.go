@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
@@ -27,7 +26,6 @@ type pings struct {
 	recent bool
 	// review has the stripes let go the answers that have been confirmed.
 	review bool
-	last   *lease.Peer
 }
 
 // planReview comes before the stripes run. While a round is overdue they look even without a packet,
@@ -47,15 +45,15 @@ func (l *loop) sendPings() {
 	if p.review {
 		p.out = slices.ContainsFunc(l.working, func(s *stripe) bool { return s.unconfirmed != 0 && s.unconfirmed <= p.turn })
 	}
-	if !l.confirming() || p.out && l.now() < p.sent+knob.Micros('g', pingGap) {
+	if !l.confirming() || p.out && l.now() < p.sent+pingGap {
 		return
 	}
-	*p = pings{turn: l.leases.Turn(), sent: l.now(), out: true, recent: p.recent, last: p.last}
+	*p = pings{turn: l.leases.Turn(), sent: l.now(), out: true, recent: p.recent}
 	l.shared.Rounds.AskForConfirmations(p.turn, l.node.ping)
 }
 
 func (s *Store) ping(p *lease.Peer) {
-	s.loop.pings.recent, s.loop.pings.last = true, p
+	s.loop.pings.recent = true
 	s.leases.Ping(p)
 	s.packetFor(s.neighbour(p.Node))
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ebbkv/ebb/internal/base/budget"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/kv/timeline"
@@ -85,19 +84,11 @@ func (s *Store) Budget() *budget.Budget { return s.budget }
 func (res *resources) timed(req *pb.Request, done func(*pb.Response)) *replica.Request {
 	q, arrived, took := new(replica.Request), res.rt.Mono(), res.timings.requests[operationOf(req)]
 	q.Request = req
-	if s := knob.Of(req.Id); s != nil {
-		s.Read = knob.Now()
-	}
 	q.Timeline.Enter(timeline.Queue, arrived)
 	q.Done = func(response *pb.Response) {
 		now := res.rt.Mono()
 		if took.Observe((now - arrived).Seconds()); now-arrived >= slowRequest {
 			res.timings.noteStages(q.Timeline, now)
-		}
-		if s := knob.Of(q.Id); s != nil {
-			line := q.Timeline
-			line.Enter(timeline.Queue, now)
-			s.Done, s.Spent = knob.Now(), line.Spent
 		}
 		done(response)
 	}

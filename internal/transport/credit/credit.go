@@ -18,7 +18,6 @@
 package credit
 
 import (
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"sync/atomic"
 	"time"
 )
@@ -162,7 +161,7 @@ func (w *Window) Write(now time.Duration) Mark {
 		w.oldest = awaited{true, w.sent, now}
 	}
 	// A node that tells of a queue asks for no grant. That would be one more packet, and its answers are no more than the calls.
-	if writes, ride, queued := w.terms(now); !knob.On('c') && m.Queue == 0 && !w.asked.pending && w.sent-w.granted >= writes && (queued || w.overdue(now, w.oldest)) {
+	if writes, ride, queued := w.terms(now); m.Queue == 0 && !w.asked.pending && w.sent-w.granted >= writes && (queued || w.overdue(now, w.oldest)) {
 		w.asked, m.Within = awaited{true, w.sent, now}, ride
 	}
 	return m

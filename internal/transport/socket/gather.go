@@ -1,7 +1,5 @@
 package socket
 
-import "github.com/ebbkv/ebb/internal/base/knob"
-
 import "github.com/ebbkv/ebb/internal/base/sched"
 
 // Waking a thread, a packet and a sync each cost far more than a request. So while requests keep coming, a node
@@ -61,18 +59,12 @@ func (g *gatherer) overlap(beat int64, n int) (begins bool) {
 }
 
 // measures reports whether pass needs to know the bytes that wait at a beat.
-func (g *gatherer) measures(beat int64) bool {
-	if g.credit >= mostCredit && knob.On('a') && beat%240 >= sampleEvery {
-		return false
-	}
-	return beat%sampleEvery == 1 || beat%sampleEvery == 2
-}
+func (*gatherer) measures(beat int64) bool { return beat%sampleEvery == 1 || beat%sampleEvery == 2 }
 
 // pass takes a beat, and reports whether the clients are to be read. onTime says that the last was not missed.
 func (g *gatherer) pass(beat int64, onTime bool, bytes int) (read bool) {
 	switch phase := beat % sampleEvery; {
 	case phase == 0:
-	case g.credit >= mostCredit && knob.On('a') && beat%240 >= sampleEvery:
 	case phase == 1 && onTime:
 		g.skipped, g.early = beat, bytes
 		return false

@@ -17,7 +17,7 @@ const stuckAfter = 50 * time.Millisecond
 type role struct {
 	turn sched.Turn // nil unless Run is under way
 	// wanted says that a turn has been asked for, at since. Another is due at deadline.
-	wanted, urgent  bool
+	wanted          bool
 	since, deadline time.Duration
 	// beat is the last that had been read as the turn began.
 	beat time.Duration

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/base/kernel"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -32,7 +31,6 @@ type worker struct {
 	in, out       []byte
 	// yielded is when the worker last let go of its processor.
 	yielded time.Duration
-	away    bool
 	// began is when it took up its present chores, and leastUnread the least that a client among them had waited.
 	began, leastUnread time.Duration
 }
@@ -55,30 +53,17 @@ func (w *worker) run() {
 			continue
 		}
 		// A client's workers never yield. They would wait behind all of its callers, whose calls end only through them. See journal/stalls.md.
-		yields, after := w.loop.turn != nil, knob.Micros('y', yieldEvery)
+		yields, after := w.loop.turn != nil, yieldEvery
 		if w.loop.ready() || w.urgentReads.len()+w.urgentWrites.len() > 0 { // which many requests wait for
-			after = knob.Micros('Y', longestDeferral)
-		}
-		if knob.On('N') && w.cores > 1 && (w.loop.holder == w || w.active-w.yielding < w.cores) {
-			after = knob.Micros('N', 0)
-		}
-		if knob.On('M') && w.cores > 1 && w.active-w.yielding < w.cores {
-			after = knob.Micros('M', 0)
-		}
-		if yields = yields && w.now()-w.yielded > after; yields {
-			w.away = true
-			w.yielding++
+			after = longestDeferral
 		}
 		w.mu.Unlock()
-		if yields {
+		if yields && w.now()-w.yielded > after {
 			runtime.Gosched()
 			w.yielded = w.now()
 		}
 		polled(0)
-		if w.mu.Lock(); yields {
-			w.away = false
-			w.yielding--
-		}
+		w.mu.Lock()
 	}
 }
 
@@ -89,41 +74,18 @@ func (w *worker) cycle() {
 	w.found = nil
 	w.lookAtClients(now)
 	w.loop.tick(now)
-	w.loop.urgent = w.loop.urgent || w.urgentReads.len() > 0
 	w.catchUp(&w.urgentReads)
-	may := func() bool {
-		h := w.loop.holder
-		return w.loop.ready() && (!knob.On('A') || h == nil || h == w || h.away)
-	}
-	hurry := func() bool { return knob.On('L') && w.loop.urgent }
-	if !may() || !hurry() {
-		w.serve(&w.clientReads)
-	}
-	turned := may() && (hurry() || w.clientReads.len() == 0 || now-w.loop.since > knob.Micros('t', turnDeferral))
-	if turned {
-		w.loop.urgent = false
+	w.serve(&w.clientReads)
+	if w.loop.ready() && (w.clientReads.len() == 0 || now-w.loop.since > turnDeferral) {
 		w.turn()
 	}
 	w.catchUp(&w.urgentWrites)
-	if !turned || knob.Get('A') < 2 || w.active-w.yielding < 2 {
-		w.catchUp(&w.clientWrites)
-	}
-}
-
-// WriteUrgent writes what the turn has queued for other nodes so far.
-func (p *Poller) WriteUrgent() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for p.urgentWrites.len() > 0 {
-		p.loop.holder.serve(&p.urgentWrites)
-	}
+	w.catchUp(&w.clientWrites)
 }
 
 // rest waits for events if no other worker is going to look for them, or else until this one is needed.
 func (w *worker) rest(polled func(uintptr) bool) {
 	w.active--
-	w.away = true
-	defer func() { w.away = false }()
 	lookers := w.active - w.loop.workersInTurn()
 	if lookers == 0 {
 		w.setAlarm()
@@ -152,7 +114,6 @@ func (w *worker) takeEvents(events []unix.EpollEvent, since time.Duration) {
 			c.notice(e.Events, since)
 		} else if e.Fd == wakeEvent {
 			w.loop.want(since)
-			w.loop.urgent = true
 		} else if b := &w.beat; int(e.Fd) == w.clients && !b.holding && !b.waiting {
 			b.waiting, b.at = true, since
 		}
