@@ -42,9 +42,9 @@ type Poller struct {
 	urgentReads, urgentWrites, clientReads, clientWrites queue
 	loop                                                 role
 	beat                                                 beat
-	// active and idle count workers. watched says that a worker waits for events.
-	active, idle int
-	watched      bool
+	// active and idle count workers, and yielding the active ones that wait for a processor. watched says that a worker waits for events.
+	active, idle, yielding int
+	watched                bool
 	// alarm is when the timer rings.
 	alarm time.Duration
 }

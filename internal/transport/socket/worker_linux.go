@@ -15,6 +15,8 @@ const (
 	serveFor = 60 * time.Microsecond
 	// yieldEvery is how long a node's worker that never runs out of work keeps other goroutines from its processor.
 	yieldEvery = 250 * time.Microsecond
+	// longestHold replaces it while some processor has no worker. Other goroutines have that one, and only their own long runs keep them waiting.
+	longestHold = 5 * time.Millisecond
 	// longestDeferral is how long newer work is left waiting so that older work is finished first.
 	longestDeferral = time.Millisecond
 	// turnDeferral is how long a turn waits for the rest of the clients to be read. A transaction across ranges waits for over ten turns.
@@ -52,19 +54,37 @@ func (w *worker) run() {
 			w.rest(polled)
 			continue
 		}
-		// A client's workers never yield. They would wait behind all of its callers, whose calls end only through them. See journal/stalls.md.
-		yields, after := w.loop.turn != nil, yieldEvery
-		if w.loop.ready() || w.urgentReads.len()+w.urgentWrites.len() > 0 { // which many requests wait for
-			after = longestDeferral
+		if w.owesProcessor() {
+			w.yield()
 		}
 		w.mu.Unlock()
-		if yields && w.now()-w.yielded > after {
-			runtime.Gosched()
-			w.yielded = w.now()
-		}
 		polled(0)
 		w.mu.Lock()
 	}
+}
+
+// owesProcessor reports whether it is time to let other goroutines run. One of them may keep the processor for 10 ms,
+// so the last worker that is running seldom does, and a node goes on answering its neighbours.
+func (w *worker) owesProcessor() bool {
+	held := w.now() - w.yielded
+	switch {
+	case w.loop.turn == nil: // A client's workers would wait behind all of its callers, whose calls end only through them. See journal/stalls.md.
+		return false
+	case w.active-w.yielding < w.cores:
+		return held > longestHold
+	case w.loop.ready() || w.urgentReads.len()+w.urgentWrites.len() > 0: // Many requests wait for these.
+		return held > longestDeferral
+	}
+	return held > yieldEvery
+}
+
+func (w *worker) yield() {
+	w.yielding++
+	w.mu.Unlock()
+	runtime.Gosched()
+	w.mu.Lock()
+	w.yielding--
+	w.yielded = w.now()
 }
 
 // cycle does a little of each kind of work, in the order in which a request needs them.
