@@ -19,6 +19,8 @@ type role struct {
 	// wanted says that a turn has been asked for, at since. Another is due at deadline.
 	wanted          bool
 	since, deadline time.Duration
+	// urgent says that another node has been heard, or a sync has ended, since the last turn began. A transaction across ranges waits for over ten such turns.
+	urgent bool
 	// beat is the last that had been read as the turn began.
 	beat time.Duration
 	// leastUnread is the least that any client had waited, of those read since the last turn began. backlog is this turn's.
@@ -133,7 +135,7 @@ func (w *worker) turn() {
 	w.staff()
 	turn, late := r.turn, began-r.since
 	r.running, r.wanted, r.deadline, r.beat = true, false, sched.Forever, w.beat.read
-	r.turns, r.holder = r.turns+1, w
+	r.turns, r.holder, r.urgent = r.turns+1, w, false
 	if r.leastUnread != sched.Forever {
 		r.backlog, r.leastUnread = max(0, r.leastUnread), sched.Forever
 	} else if w.clientReads.len()+w.urgentReads.len() == 0 && !w.beat.waiting && began < w.beat.next() {

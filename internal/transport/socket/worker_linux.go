@@ -19,7 +19,7 @@ const (
 	longestHold = 5 * time.Millisecond
 	// longestDeferral is how long newer work is left waiting so that older work is finished first.
 	longestDeferral = time.Millisecond
-	// turnDeferral is how long a turn waits for the rest of the clients to be read. A transaction across ranges waits for over ten turns.
+	// turnDeferral is how long a turn waits for the rest of the clients to be read, unless it is urgent.
 	turnDeferral = 400 * time.Microsecond
 	// longTurn is longer than the turns of a node that only serves requests.
 	longTurn = 2 * time.Millisecond
@@ -94,9 +94,10 @@ func (w *worker) cycle() {
 	w.found = nil
 	w.lookAtClients(now)
 	w.loop.tick(now)
+	w.loop.urgent = w.loop.urgent || w.urgentReads.len() > 0
 	w.catchUp(&w.urgentReads)
 	w.serve(&w.clientReads)
-	if w.loop.ready() && (w.clientReads.len() == 0 || now-w.loop.since > turnDeferral) {
+	if w.loop.ready() && (w.loop.urgent || w.clientReads.len() == 0 || now-w.loop.since > turnDeferral) {
 		w.turn()
 	}
 	w.catchUp(&w.urgentWrites)
@@ -134,6 +135,7 @@ func (w *worker) takeEvents(events []unix.EpollEvent, since time.Duration) {
 			c.notice(e.Events, since)
 		} else if e.Fd == wakeEvent {
 			w.loop.want(since)
+			w.loop.urgent = true
 		} else if b := &w.beat; int(e.Fd) == w.clients && !b.holding && !b.waiting {
 			b.waiting, b.at = true, since
 		}
