@@ -23,6 +23,8 @@ type Loop interface {
 	// Each, called in a turn or before Run, runs part(0) to part(n-1) and returns once all have ended. They begin in that order,
 	// on as many cores as are free and worth waking.
 	Each(n int, part func(i int))
+	// Flush, called in a turn and outside Each, writes what waits to be sent to other nodes. That otherwise leaves as the turn ends.
+	Flush()
 	// Align gives the time on a clock that all nodes share, so that their beats fall together.
 	Align(shared time.Duration)
 	// Beat, called in a turn, returns the shared time of the last beat, if clients' requests are being brought on
@@ -55,6 +57,7 @@ func (taskLoop) WakeOn(int) bool { return false }
 
 func (l taskLoop) Each(n int, part func(int)) { Parallel(l.rt, n, n, part) }
 
+func (taskLoop) Flush()                 {}
 func (taskLoop) Align(time.Duration)    {}
 func (taskLoop) Beat() time.Duration    { return 0 }
 func (taskLoop) Backlog() time.Duration { return 0 }

@@ -81,6 +81,7 @@ type nodeWork interface {
 	ping(*lease.Peer)
 	// renewLeases adds heartbeats to the packets if they are due.
 	renewLeases()
+	// flushPackets ends the turn, and also follows an early ping.
 	flushPackets()
 	// nextDue returns when the node next needs a turn.
 	nextDue() time.Duration
@@ -176,6 +177,7 @@ func (l *loop) turn(m *mail) {
 		call()
 	}
 	l.releaseSynced()
+	l.pingEarly()
 	for _, q := range m.requests {
 		l.admit(q)
 	}

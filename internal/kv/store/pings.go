@@ -12,18 +12,22 @@ import (
 // An answer that rests on a lease waits for an echo, and a ping costs two packets. So pings go in rounds,
 // each of which serves every answer that is waiting. A lone read gets a round at once. Reads that arrive
 // while a round is out share the next, and so do all that one beat of the loop brings. A round goes in the
-// same packets as the turn's entries.
+// same packets as the turn's entries, unless the turn has many requests. It then goes first, and is out while they are served.
 
-// pingGap is how long a round of pings holds up the next, if its echoes have not all come back.
-const pingGap = time.Millisecond
+const (
+	// pingGap is how long a round of pings holds up the next, if its echoes have not all come back.
+	pingGap = time.Millisecond
+	// A turn pings first if it has so many requests for each neighbour. Nearly every such ping is then needed, and many share its packet.
+	earlyPingAt = 4
+)
 
 type pings struct {
 	// turn and sent are those of the last round, and out says that some answer still waits for it.
 	turn uint64
 	sent time.Duration
 	out  bool
-	// recent says that there has been a ping since the last heartbeat.
-	recent bool
+	// recent has the neighbours that answers have needed since the last heartbeat.
+	recent []*lease.Peer
 	// review has the stripes let go the answers that have been confirmed.
 	review bool
 }
@@ -37,6 +41,23 @@ func (l *loop) planReview(packets bool) {
 
 func (l *loop) confirming() bool {
 	return slices.ContainsFunc(l.envs, func(e *replica.Env) bool { return e.Order.Confirming() })
+}
+
+// pingEarly pings the neighbours that the turn's answers are likely to need, and sends the echoes that are owed.
+// Its requests have all arrived by now, which is all that a ping must follow.
+func (l *loop) pingEarly() {
+	requests, recent := 0, l.pings.recent
+	for _, s := range l.stripes {
+		requests += len(s.mail.requests)
+	}
+	if len(recent) == 0 || requests < earlyPingAt*len(recent) {
+		return
+	}
+	for _, p := range recent {
+		l.node.ping(p)
+	}
+	l.node.flushPackets()
+	l.runner.Flush()
 }
 
 // sendPings starts a round, if one is due.
@@ -53,7 +74,9 @@ func (l *loop) sendPings() {
 }
 
 func (s *Store) ping(p *lease.Peer) {
-	s.loop.pings.recent = true
+	if recent := &s.loop.pings.recent; !slices.Contains(*recent, p) {
+		*recent = append(*recent, p)
+	}
 	s.leases.Ping(p)
 	s.packetFor(s.neighbour(p.Node))
 }
@@ -61,8 +84,8 @@ func (s *Store) ping(p *lease.Peer) {
 // timeEchoes makes this turn's heartbeats pings, if answers have needed any since the last. A neighbour
 // that was once slow would otherwise never be asked again.
 func (s *Store) timeEchoes() {
-	if s.loop.pings.recent {
-		s.loop.pings.recent = false
+	if p := &s.loop.pings; len(p.recent) > 0 {
+		p.recent = emptied(p.recent)
 		for _, n := range s.neighbours.addressed {
 			s.leases.Ping(n.Peer)
 		}

@@ -127,6 +127,15 @@ func (p *Poller) WakeOn(event int) bool {
 	return unix.EpollCtl(p.urgent, unix.EPOLL_CTL_ADD, event, &unix.EpollEvent{Events: unix.EPOLLIN | edgeTriggered, Fd: wakeEvent}) == nil
 }
 
+// Flush implements [sched.Loop].
+func (p *Poller) Flush() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for end := p.now() + serveFor; p.urgentWrites.len() > 0 && p.now() < end; {
+		p.loop.holder.serve(&p.urgentWrites)
+	}
+}
+
 // Backlog implements [sched.Loop]. Only a turn's holder sets or reads the value.
 func (p *Poller) Backlog() time.Duration { return p.loop.backlog }
 
