@@ -24,8 +24,8 @@ const maxLockedValue = 1 << 10
 // HasLeft reports whether a member is only a placeholder.
 func HasLeft(member *pb.Txn) bool { return keys.Steps(member) == 0 }
 
-// nothing is such a placeholder.
-var nothing = &pb.Txn{}
+// Nothing is such a placeholder. It must not be changed.
+var Nothing = &pb.Txn{}
 
 // isBrief is false for a group whose members all need its awaited keys.
 func isBrief(g *pb.Group) bool { return len(g.Awaited) == 0 || g.Clearing }
@@ -120,7 +120,7 @@ func (p *Participant) prepareGroup(q *concurrency.Guard, asking *pb.Prepare) (an
 	result := &pb.GroupResult{Heat: p.stripe.heat.ofGroup(g)}
 	response := &pb.Response{Result: &pb.Response_Prepare{Prepare: &pb.PrepareResult{Group: result}}}
 	for i, t := range g.Members {
-		if members[i] = nothing; HasLeft(t) {
+		if members[i] = Nothing; HasLeft(t) {
 			continue
 		}
 		m := p.memberOf(q, t)

@@ -79,7 +79,7 @@ func (r *Replica) applyCommand(decoded pb.DecodedCommand, takes *lock) {
 	case takes != nil:
 		r.locks.add(r.records(), takes, true)
 	case c.Lock != nil && decoded.Reused:
-		r.locks.add(r.records(), newLock(c.Lock.CloneVT()), true)
+		r.locks.add(r.records(), newLock(cloneOfGroupLock(c.Lock)), true)
 	case c.Lock != nil: // which may be too large to copy
 		r.locks.add(r.records(), newLock(c.Lock), true)
 	case c.Resolve != nil:

@@ -19,6 +19,22 @@ func transactions(l *pb.Lock) []*pb.Txn {
 	return l.GetMembers()
 }
 
+// cloneOfGroupLock copies a lock that is the decoder's. In a clearing group most members only hold
+// their places, and the copy has one message for them all.
+func cloneOfGroupLock(l *pb.Lock) *pb.Lock {
+	members := l.Members
+	l.Members = nil
+	clone := l.CloneVT()
+	clone.Members = slices.Clone(members)
+	for i, t := range members {
+		if clone.Members[i] = commit.Nothing; t.SizeVT() > 0 {
+			clone.Members[i] = t.CloneVT()
+		}
+	}
+	l.Members = members
+	return clone
+}
+
 // writeSets returns, in order, what the transactions of a lock write under an outcome by which it commits.
 func (in *intent) writeSets(l *pb.Lock, outcome *pb.Outcome) []writeSet {
 	if in.replayed != outcome {
