@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
@@ -50,7 +51,7 @@ func (l *loop) pingEarly() {
 	for _, s := range l.stripes {
 		requests += len(s.mail.requests)
 	}
-	if len(recent) == 0 || requests < earlyPingAt*len(recent) {
+	if knob.On('x') || len(recent) == 0 || knob.On('X') && requests < 12 || requests < earlyPingAt*len(recent) {
 		return
 	}
 	for _, p := range recent {

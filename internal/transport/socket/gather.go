@@ -1,5 +1,7 @@
 package socket
 
+import "github.com/ebbkv/ebb/internal/base/knob"
+
 import "github.com/ebbkv/ebb/internal/base/sched"
 
 // Waking a thread, a packet and a sync each cost far more than a request. So while requests keep coming, a node
@@ -65,7 +67,7 @@ func (g *gatherer) measures(beat int64) bool { return g.phase(beat) == 1 || g.ph
 
 // phase counts the beats since a sample was last due to begin.
 func (g *gatherer) phase(beat int64) int64 {
-	if g.credit >= mostCredit {
+	if g.credit >= mostCredit && !knob.On('a') {
 		return beat % surestSamples
 	}
 	return beat % sampleEvery
