@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/kv/concurrency"
 	"github.com/ebbkv/ebb/internal/kv/eval"
@@ -217,7 +216,7 @@ func (r *Replica) isUrgent(c *pb.Command, q *Request) bool {
 		return r.conflicts.Waiting() > 0 || l != nil && l.Fence != nil
 	}
 	// Two waits for a batch take longer than a round trip. Skipping them costs a ninth more CPU, so it is only for zones that are far apart.
-	if (c.Lock != nil || q.GetCommit() != nil) && (knob.On('e') || r.group.Distant(1500*time.Microsecond)) {
+	if (c.Lock != nil || q.GetCommit() != nil) && r.group.Distant(1500*time.Microsecond) {
 		return true
 	}
 	return q.HasClaim() || q.Group().GetUrgent() || q.IsFence() || c.Stage != nil && (c.Stage.Fix == nil || c.Stage.Fix.Fenced) || q.Meta
@@ -229,7 +228,7 @@ func (r *Replica) propose() (did bool) {
 		return false
 	}
 	p := &r.lead.pipeline
-	for p.proposed < len(p.inflight) && (len(p.entries) < maxEntriesInFlight+int(knob.Get('d')) || p.urgent && len(p.entries) < maxUrgentInFlight || p.gathered >= entryBytes) {
+	for p.proposed < len(p.inflight) && (len(p.entries) < maxEntriesInFlight || p.urgent && len(p.entries) < maxUrgentInFlight || p.gathered >= entryBytes) {
 		if r.env.Gather && !p.urgent && p.gathered < entryBytes {
 			r.env.Host.Gathering(r)
 			break

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 	"github.com/ebbkv/ebb/internal/replication/lease"
@@ -51,7 +50,7 @@ func (l *loop) pingEarly() {
 	for _, s := range l.stripes {
 		requests += len(s.mail.requests)
 	}
-	if knob.On('x') || len(recent) == 0 || knob.On('X') && requests < 12 || requests < earlyPingAt*len(recent) {
+	if len(recent) == 0 || requests < earlyPingAt*len(recent) {
 		return
 	}
 	for _, p := range recent {

@@ -10,7 +10,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 )
 
@@ -67,13 +66,13 @@ func (c *Coordinator) clearingAnswers() bool {
 
 // mayClear reports whether a member belongs in the clearing queue: it names a contended key, and no range of its own or of the queue is down.
 // That goes for its home too, which the clearing groups would otherwise keep locked while it held its other keys.
-func (c *Coordinator) mayClear(m *member, home *pb.Span) bool {
+func (c *Coordinator) mayClear(m *member) bool {
 	now, wanted := c.rt.Mono(), m.clears
 	if m.passed >= mostPassed || int64(now) < c.clearing.restsUntil.Load() || m.deadline-now < stuckAfter {
 		return false
 	}
 	for key := range keys.NamedBy(m.txn) {
-		wanted = wanted || c.clearing.contended.has(now, key) && (!knob.On('K') || !keys.Contains(home, key))
+		wanted = wanted || c.clearing.contended.has(now, key)
 	}
 	return wanted && !c.router.Leaderless(keys.OfTxn(m.txn)) && (m.clears || !c.router.LedElsewhere(clearingKey) || c.clearingAnswers())
 }
@@ -85,7 +84,7 @@ type contendedKeys [4096]atomic.Uint64
 func (t *contendedKeys) note(now time.Duration, some ...[]byte) {
 	for _, key := range some {
 		hash := xxhash.Sum64(key)
-		t[hash%uint64(len(t))].Store(hash&^math.MaxUint32 | uint64(uint32((now + knob.Micros('F', contendedFor)).Milliseconds())))
+		t[hash%uint64(len(t))].Store(hash&^math.MaxUint32 | uint64(uint32((now + contendedFor).Milliseconds())))
 	}
 }
 
@@ -108,7 +107,6 @@ func (t *contendedKeys) of(now time.Duration, txn *pb.Txn) (contended [][]byte) 
 // renewContended notes the keys that members of a clearing group would lock from different queues. Nothing else keeps a key
 // in the clearing queue, so a pair of busy keys, which is better off at its own home, soon leaves it.
 func (c *Coordinator) renewContended(members []*member) {
-	seen := map[string]int64{}
 	first, now := map[string]*member{}, c.rt.Mono()
 	sameRange := func(a, b *pb.Span) bool { return bytes.Equal(a.Start, b.Start) }
 	for _, m := range members {
@@ -119,9 +117,7 @@ func (c *Coordinator) renewContended(members []*member) {
 			if other := first[string(key)]; other == nil {
 				first[string(key)] = m
 			} else if !slices.EqualFunc(other.ranges, m.ranges, sameRange) {
-				if seen[string(key)]++; seen[string(key)]*100 >= knob.Get('Q')*int64(len(members)) {
-					c.clearing.contended.note(now, key)
-				}
+				c.clearing.contended.note(now, key)
 			}
 		}
 	}
@@ -132,7 +128,7 @@ func (c *Coordinator) renewContended(members []*member) {
 func (c *Coordinator) spread(members []*member) (ranges []*pb.Span, n int) {
 	for ; n < len(members); n++ {
 		more := c.addRanges(members[n], ranges)
-		if more == nil || n > 0 && (n+1)*len(more) > mostPlaces+int(knob.Get('P')) {
+		if more == nil || n > 0 && (n+1)*len(more) > mostPlaces {
 			break
 		}
 		ranges = more

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/keys"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
@@ -237,7 +236,7 @@ func (g *group) hear(span *pb.Span, result *pb.GroupResult) {
 			if m.awaited = withKeys(m.awaited, left.Taken); m.clears {
 				m.passed++
 			}
-			if m.clears && !knob.On('R') || g.heat.rate(left.Taken) > 0 && g.heat.rate(m.home) >= busy && !bytes.Equal(left.Taken, m.home) {
+			if m.clears || g.heat.rate(left.Taken) > 0 && g.heat.rate(m.home) >= busy && !bytes.Equal(left.Taken, m.home) {
 				g.clearing.contended.note(g.rt.Mono(), left.Taken)
 			}
 		case left.Error == nil && !m.unread:

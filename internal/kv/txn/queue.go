@@ -115,7 +115,7 @@ func (c *Coordinator) share(m *member) {
 		return
 	}
 	cleared := m.clears
-	switch m.clears = c.mayClear(m, ranges[0]); {
+	switch m.clears = c.mayClear(m); {
 	case m.clears && !cleared && c.router.LedElsewhere(clearingKey):
 		c.delegate(m, clearingKey)
 	case !m.clears && !m.delegated && c.heat.locksBusy(m.txn, ranges[0]) && c.router.LedElsewhere(m.home):

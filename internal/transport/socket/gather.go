@@ -1,7 +1,5 @@
 package socket
 
-import "github.com/ebbkv/ebb/internal/base/knob"
-
 import "github.com/ebbkv/ebb/internal/base/sched"
 
 // Waking a thread, a packet and a sync each cost far more than a request. So while requests keep coming, a node
@@ -67,7 +65,7 @@ func (g *gatherer) measures(beat int64) bool { return g.phase(beat) == 1 || g.ph
 
 // phase counts the beats since a sample was last due to begin.
 func (g *gatherer) phase(beat int64) int64 {
-	if g.credit >= mostCredit && !knob.On('a') {
+	if g.credit >= mostCredit {
 		return beat % surestSamples
 	}
 	return beat % sampleEvery

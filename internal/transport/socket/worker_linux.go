@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ebbkv/ebb/internal/base/kernel"
-	"github.com/ebbkv/ebb/internal/base/knob"
 	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
@@ -71,8 +70,8 @@ func (w *worker) owesProcessor() bool {
 	switch {
 	case w.loop.turn == nil: // A client's workers would wait behind all of its callers, whose calls end only through them. See journal/stalls.md.
 		return false
-	case w.active-w.yielding < w.cores && !knob.On('m'):
-		return held > knob.Micros('M', longestHold)
+	case w.active-w.yielding < w.cores:
+		return held > longestHold
 	case w.loop.ready() || w.urgentReads.len()+w.urgentWrites.len() > 0: // Many requests wait for these.
 		return held > longestDeferral
 	}
@@ -98,14 +97,11 @@ func (w *worker) cycle() {
 	w.loop.urgent = w.loop.urgent || w.urgentReads.len() > 0
 	w.catchUp(&w.urgentReads)
 	w.serve(&w.clientReads)
-	if w.loop.ready() && (w.loop.urgent && !knob.On('l') && now-w.loop.since >= knob.Micros('L', -time.Hour) || w.clientReads.len() == 0 || now-w.loop.since > turnDeferral) {
+	if w.loop.ready() && (w.loop.urgent || w.clientReads.len() == 0 || now-w.loop.since > turnDeferral) {
 		w.turn()
 	}
 	w.catchUp(&w.urgentWrites)
 	w.catchUp(&w.clientWrites)
-	for i := knob.Get('W'); i > 0 && w.clientWrites.len() > 0; i-- {
-		w.serve(&w.clientWrites)
-	}
 }
 
 // rest waits for events if no other worker is going to look for them, or else until this one is needed.
