@@ -20,8 +20,6 @@ const (
 
 	// A sample begins at every sampleEvery-th beat. While none is good they grow rarer, up to rarestSamples.
 	sampleEvery, rarestSamples = 30, 480
-	// While the credit is full, only every surestSamples-th beat begins one. That delays under 1% of the requests.
-	surestSamples = 240
 	// A node that is not gathering takes a sample only if, in the period before, so many requests came while
 	// another was unanswered. A lone caller therefore never waits.
 	overlapsToSample = 2
@@ -61,19 +59,11 @@ func (g *gatherer) overlap(beat int64, n int) (begins bool) {
 }
 
 // measures reports whether pass needs to know the bytes that wait at a beat.
-func (g *gatherer) measures(beat int64) bool { return g.phase(beat) == 1 || g.phase(beat) == 2 }
-
-// phase counts the beats since a sample was last due to begin.
-func (g *gatherer) phase(beat int64) int64 {
-	if g.credit >= mostCredit {
-		return beat % surestSamples
-	}
-	return beat % sampleEvery
-}
+func (*gatherer) measures(beat int64) bool { return beat%sampleEvery == 1 || beat%sampleEvery == 2 }
 
 // pass takes a beat, and reports whether the clients are to be read. onTime says that the last was not missed.
 func (g *gatherer) pass(beat int64, onTime bool, bytes int) (read bool) {
-	switch phase := g.phase(beat); {
+	switch phase := beat % sampleEvery; {
 	case phase == 0:
 	case phase == 1 && onTime:
 		g.skipped, g.early = beat, bytes

@@ -64,25 +64,6 @@ func TestGatheringLastsOnlyWhileItGathers(t *testing.T) {
 	}
 }
 
-func TestSteadyGatheringSkipsUnderOneBeatInAHundred(t *testing.T) {
-	const beats = 100_000
-	g, random, skipped := gatherer{holding: true, on: true, credit: mostCredit}, rand.New(rand.NewPCG(1, 2)), 0
-	var early, all int
-	for beat := range int64(beats) {
-		bytes := all
-		if beat%sampleEvery == 1 {
-			early, all = independent(16_000)(random)
-			bytes = early
-		}
-		if !g.pass(beat, true, bytes) {
-			skipped++
-		}
-	}
-	if !g.on || skipped == 0 || skipped > beats/100 {
-		t.Errorf("gathering: %v, with %d of %d beats skipped", g.on, skipped, beats)
-	}
-}
-
 func TestRareOverlapsHoldNobody(t *testing.T) {
 	var g gatherer
 	for beat := range int64(10 * rarestSamples) {
