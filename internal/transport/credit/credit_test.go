@@ -165,7 +165,10 @@ func TestALinkThatIsMadeInsideAQueueShowsIt(t *testing.T) {
 	const queue = 40 * time.Millisecond
 	gauge := new(Gauge)
 	gauge.Clients.Store(fewClients + 1)
-	New(time.Hour, 2*step).Feed(gauge, "near")
+	earlier := newPair(step, 20*time.Millisecond)
+	earlier.ends[0].Feed(gauge, "near")
+	earlier.answers = true
+	earlier.run(time.Second)
 	for neighbour, hidden := range map[string]bool{"near": false, "never met": true} {
 		link := newPair(queue, 20*time.Millisecond)
 		link.ends[0].Feed(gauge, neighbour)

@@ -31,14 +31,15 @@ type Gauge struct {
 	distances sync.Map
 }
 
-// Feed has a new connection to a neighbour feed a gauge. It takes over the distance of the last one there. After an outage
-// it is made inside a queue, which it would otherwise take for distance, and hide from the clients.
+// Feed has a new connection to a neighbour feed a gauge. Only marks tell its distance, since the handshake's round trip may be that to
+// a proxy. It takes over the distance of the last connection there. After an outage it is made inside a queue, which it would
+// otherwise take for distance, and hide from the clients.
 func (w *Window) Feed(g *Gauge, neighbour string) {
-	kept, known := g.distances.LoadOrStore(neighbour, new(atomic.Int64))
-	if w.Feeds, w.kept = g, kept.(*atomic.Int64); known { //nolint:forcetypeassert // as stored
-		w.distance = min(w.distance, time.Duration(w.kept.Load()))
-	}
-	w.kept.Store(int64(w.distance))
+	unknown := new(atomic.Int64)
+	unknown.Store(int64(farthest))
+	kept, _ := g.distances.LoadOrStore(neighbour, unknown)
+	w.Feeds, w.kept = g, kept.(*atomic.Int64) //nolint:forcetypeassert // as stored
+	w.distance = time.Duration(w.kept.Load())
 }
 
 // Lateness returns the queue that a mark would show the gauge if it arrived now, or 0 if that is too short to matter. The mark

@@ -1,28 +1,21 @@
 package credit
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
 // A link begins with the kernel's round trip, which behind a proxy is only that to the proxy.
-func TestDistanceBehindAProxyPassesForAQueue(t *testing.T) {
-	const oneWay = 40 * time.Millisecond
-	judge := func(kernelsRoundTrip time.Duration) error {
-		link, gauge := newPair(oneWay, 20*time.Millisecond), new(Gauge)
-		link.ends[0], link.answers = New(link.now, kernelsRoundTrip), true
-		gauge.Clients.Store(fewClients + 1)
-		link.ends[0].Feed(gauge, "far")
-		if link.run(time.Minute); gauge.queue(link.now) > 0 {
-			return fmt.Errorf("after a minute, an idle link shows a queue of %v", gauge.queue(link.now))
+func TestDistanceBehindAProxyIsNoQueue(t *testing.T) {
+	for _, oneWay := range []time.Duration{40 * time.Millisecond, 170 * time.Millisecond} {
+		for _, kernelsRoundTrip := range []time.Duration{2 * oneWay, step} {
+			link, gauge := newPair(oneWay, 20*time.Millisecond), new(Gauge)
+			link.ends[0], link.answers = New(link.now, kernelsRoundTrip), true
+			gauge.Clients.Store(fewClients + 1)
+			link.ends[0].Feed(gauge, "far")
+			if link.run(time.Minute); gauge.queue(link.now) > 0 {
+				t.Errorf("an idle link of %v each way, whose handshake took %v, shows a queue of %v", oneWay, kernelsRoundTrip, gauge.queue(link.now))
+			}
 		}
-		return nil
 	}
-	if err := judge(2 * oneWay); err != nil {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "shows a queue", judge(step))
 }
