@@ -82,7 +82,8 @@ func (g *Group) Distant(trip time.Duration) bool {
 // promptEcho is the longest that an echo may usually take, if it is to be waited for alone.
 const promptEcho = 5 * time.Millisecond
 
-// PingAll pings the voters that have yet to be asked for an echo of a turn, and reports whether all of those are expected soon.
+// PingAll pings the prompt voters that have yet to be asked for an echo of a turn, and reports whether all the voters are prompt.
+// A round stands in for any other, so its ping would only add to whatever queue has made it slow. Heartbeats go on timing it.
 func (g *Group) PingAll(turn uint64, ping func(*lease.Peer)) (expected bool) {
 	now, expected := g.now(), true
 	for _, f := range g.others {
@@ -90,11 +91,11 @@ func (g *Group) PingAll(turn uint64, ping func(*lease.Peer)) (expected bool) {
 		if !votes(g.desc, g.desc.Member(p.Node)) || p.LastEchoed() >= turn {
 			continue
 		}
-		if p.Pinged() < turn && !p.Silent(now) {
+		if likely, _ := p.EchoTime(now); likely > promptEcho || p.Silent(now) {
+			expected = false
+		} else if p.Pinged() < turn {
 			ping(p)
 		}
-		likely, _ := p.EchoTime(now)
-		expected = expected && likely <= promptEcho && !p.Silent(now)
 	}
 	return expected
 }
