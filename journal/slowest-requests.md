@@ -1,0 +1,70 @@
+# What the slowest requests wait for
+
+**Problem.** At 48,000 billing requests a second on three nodes of two cores, release 0.6.0's p99 of a get was 1.14 to 1.38 times 0.5.0's, and a put's 1.07 to 1.31. Saturated, it served 0.94 of the billing rate and 0.79 of the transfers.
+The first aim was to be level again, and the target was 1.6 times 0.5.0's [held rate](held-rate.md).
+
+## Where the time goes
+
+Every eighth request was stamped in the client and in the node, before the changes below. A cell is the mean in ms of the middle fifth of its kind, and then of its slowest 1%. There was one run of 9 s at each rate, on 16 cores of an idle machine.
+
+| Requests a second; kind | Unread in its socket | Waits for a turn | Echo | Log, or the commit's phases | Answer unwritten | Client | All | The least |
+|---|---|---|---|---|---|---|---|---|
+| 48,000; a get | 0.9; 3.8 | 0.1; 0.7 | 0.6; 2.3 | | 0.2; 2.1 | 0.1; 0.1 | 2.0; 9.2 | 0.5 |
+| A put | 1.0; 3.3 | 0.1; 0.6 | 0.7; 2.0 | 3.5; 7.0 | 0.3; 2.1 | 0.1; 0.1 | 5.7; 15 | 1.3 |
+| A transfer | 1.0; 2.8 | 0.1; 0.1 | 0.6; 1.3 | 7.2; 18 | 0.2; 0.6 | 0.1; 0.2 | 9.2; 23 | 2.3 |
+| 110,000; a get | 1.5; 22 | 0.3; 2.6 | 2.0; 7.3 | | 0.8; 2.5 | 0.2; 0.2 | 5.0; 36 | 0.5 |
+| A put | 1.6; 21 | 0.3; 2.9 | 1.9; 7.8 | 6.4; 24 | 1.1; 3.5 | 0.2; 0.2 | 11; 59 | 1.3 |
+| A transfer | 1.7; 8.9 | 0.3; 1.7 | 1.9; 6.5 | 15; 64 | 1.0; 4.2 | 0.2; 0.1 | 20; 85 | 2.3 |
+
+The least is what a request takes [with no beat](gathering.md) on idle nodes: two round trips of 0.25 ms for a get, and another with a sync for a put. A transfer's is reckoned as a put's, with one more of those and a hop between nodes.
+Waits for locks were under 0.2 ms in the typical get and 1 ms in the slowest, and the client's own share does not grow.
+
+So an echo, whose packets need 0.25 ms, takes 2 ms near the peak: each hop waits for a turn at both ends. The slowest 1% are late at every stage at once, which means that a node was short of a core for tens of milliseconds.
+In a trace at 66,000 a second, workers ran for 131% of a core and were runnable for another 56%. For 3% of the time none ran though one could, for up to 5 ms, mostly behind a commit to the engine.
+
+## Each change alone
+
+Knobs were set at random every 250 ms under one load, and their effects fitted, as [before](held-rate.md#many-knobs-at-once). The code is in "Trial: knobs for the beat, batches, credits, early packets and a worker that keeps the loop" and "Trial: knobs against each change to the poller".
+Cells are changes in per cent at 48,000 and 90,000 a second, with a standard error of 2 for the mix's p99. In the second sitting, at 100,000, the changes that ship were on, and the host withheld some CPU.
+
+| Change | The mix's p99 | A get's p50 | A get's p99 | A transfer's p50 | CPU | The second sitting | Verdict |
+|---|---|---|---|---|---|---|---|
+| The last running worker seldom yields | 0; -6 | 0; -4 | +2; -10 | +2; -2 | 0; -1 | No effect | **Ships** |
+| A turn for a neighbour or a sync waits for no clients | -1; -6 | -1; 0 | +6; +2 | -10; -13 | +2; +2 | Transfers -8 | **Ships** |
+| A turn with many requests pings first | 0; -5 | -10; -12 | -2; -9 | 0; 0 | 0; 0 | A get's p50 -12, and no p99 | **Ships** |
+| Only the echoes leave first | +2; +3 | -5; -3 | +2; +1 | -1; +4 | 0; 0 | | |
+| One worker keeps the loop | +40; +2 | +16; -4 | +55; +1 | +23; +5 | -1; -2 | | See below |
+| Credits never ask or stop | 0; -2 | 0; 0 | -2; -2 | 0; -1 | 0; 0 | | Not the cause |
+| A batch at every beat | -6; 0 | +4; +2 | +3; +2 | -1; +2 | +3; +2 | | |
+| No batches | -8; +2 | +11; +9 | +9; +9 | -3; +6 | +6; +3 | | |
+| Two entries in flight | +2; -2 | -1; -2 | +2; -1 | -2; -1 | 0; 0 | -3, but +5 at 48,000 | |
+| Locks and decisions wait for no batch | 0; 0 | +3; +2 | +7; +2 | -11; -6 | +1; +1 | At 12,500, transfers -47 for CPU +12 | |
+| A second worker wakes sooner | +1; -3 | -1; -2 | +2; -2 | +1; -1 | +1; 0 | +5, and CPU +25 at 12,500 | |
+| Samples of the beat are rarer | 0; 0 | -1; -1 | -2; -2 | +1; +1 | +1; 0 | A get's p99 -8 at 12,500 | See below |
+
+With 1,024 callers in a closed loop, the three that ship together gave 118, 113 and 124 thousand a second, against 98, 105 and 107 in the same cluster. The early ping is most of that.
+
+**One worker keeps the loop.** It took every turn and seldom yielded, and the other had the clients and the background. I expected short hops and warm caches. But each answer then crossed to the other worker, which was the one that waited behind commits, and the CPU fell by only 2%.
+
+**Rarer samples.** One beat in thirty is skipped, to see whether gathering still pays, and its requests are a calm node's slowest 1%. With one in 240 while the credit was full, sixteen callers in a closed loop got 9,000 a second in place of 17,600.
+A node that does not skip a beat answers callers, who then look independent to the others. It is reverted.
+
+## Saturated transfers
+
+These had fallen to 16,200 a second at 259 µs, against 0.5.0's 23,500 at 201. Five in six now go to [the clearing queue](one-commit.md#a-contended-home), whose groups run one at a time, so the rate follows the CPU that a group needs.
+A group's lock has a place for every member in every range. Each follower copied every empty place, and then sized and encoded the copies for the applied record. They now share one message.
+With the changes above, that gave 21,100 at 200 µs, against 24,900 at 186. It was not timed alone.
+
+| Tried in one cluster, thousands a second | Three turns |
+|---|---|
+| As it ships | 19.4, 23.4, 24.1 |
+| Only members that must lock a contended key are cleared, as in 0.5.0 | 20.5, 21.3, 21.3 |
+| A key stays contended only if a fiftieth of a group wants it | 18.6, 20.0, 23.1 |
+| Twice the places in a group; eight times | 20.2, 22.4, 22.4; 16.1, 21.8, 22.2 |
+
+Locks that list only their own members would need a new format, and were not built.
+
+## Wrong guesses
+
+- The credits and the work on gets were the first suspects. Neither is the cause, and no single commit is: the loss was the sum of small ones, as the earlier entry found.
+- In `TestGatheredWritesShareTheirRounds`, some nodes make 310 rounds where others make 140. The simulator gives only some nodes a beat, at random, so by its code that is no fault.
