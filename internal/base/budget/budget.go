@@ -35,6 +35,8 @@ const (
 	overdraft = 20 * time.Millisecond
 	// claimTime is how long a class that had to wait keeps less urgent ones from the spare time.
 	claimTime = 2 * longestPause
+	// unhurriedDebt is that from which a flush beside requests takes spare time too.
+	unhurriedDebt = 0.25
 	// longestPause is how soon paused work notices that the level or its debt has risen.
 	longestPause = 10 * time.Millisecond
 )
@@ -196,7 +198,9 @@ func (b *Budget) Pause(c Class) time.Duration {
 }
 
 func (b *Budget) pause(c Class) (pause time.Duration) {
-	if own := &b.classes[c]; c != Write && own.debt < 1 {
+	if own := &b.classes[c]; b.unhurried(c) {
+		pause = own.floor.due(b.floor(c))
+	} else if c != Write && own.debt < 1 {
 		spare := b.spare.due(b.level.cores)
 		for other := range Classes {
 			if terms[other].rank < terms[c].rank {
@@ -211,6 +215,12 @@ func (b *Budget) pause(c Class) (pause time.Duration) {
 		pause = max(pause, b.writes.due(b.writeRate()))
 	}
 	return min(pause, longestPause)
+}
+
+// unhurried reports whether a class keeps to its floor, though there may be time to spare. Nobody gains by an early flush, and one
+// that takes a whole core makes requests late before the level has fallen. journal/waits-in-the-engine.md has the figures.
+func (b *Budget) unhurried(c Class) bool {
+	return c == Flush && b.classes[c].debt < unhurriedDebt && b.level.weight() == 1
 }
 
 // Report is a budget's state.

@@ -264,10 +264,12 @@ func TestReadStopsPausingWhenItsTimeIsShort(t *testing.T) {
 func TestNothingPausesOnceTheNodeStops(t *testing.T) {
 	simulate(t, func(n *node) {
 		n.traffic(alwaysLate)
-		n.work(Flush)
-		n.want("before", n.used()[Flush], 0, 0.05)
+		n.work(Compaction, Flush)
+		n.want("before", n.used()[Compaction], 0, 0.05)
+		n.want("a flush before", n.used()[Flush], 0, 1.1*n.floor(Flush))
 		n.stop()
-		n.want("after", n.used()[Flush], 0.99, 1.01)
+		used := n.used()
+		n.want("after", min(used[Compaction], used[Flush]), 0.99, 1.01)
 	})
 }
 

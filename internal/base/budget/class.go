@@ -47,7 +47,7 @@ var terms = [Classes]struct {
 	Batch:       {"batch", 2, 0.02},
 	Backup:      {"backup", 2, 0.1},
 	Snapshot:    {"snapshot", 2, 0.05},
-	Flush:       {"flush", 2, 0.01},
+	Flush:       {"flush", 2, 0.05},
 	Compaction:  {"compaction", 2, 0.01},
 	Maintenance: {"maintenance", 3, 0.01},
 	Settling:    {"settling", 3, 0.01},
