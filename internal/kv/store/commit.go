@@ -14,6 +14,9 @@ import (
 // commitWithin bounds how long it gathers, while there are turns. Each batch also stores the applied record of every range in it.
 const commitWithin = 200 * time.Millisecond
 
+// busyDelay is the loop's usual delay on a node that uses about three quarters of its cores.
+const busyDelay = 750 * time.Microsecond
+
 // simulatedCommit stands for the time that a commit takes, so that later turns can run before it has ended.
 const simulatedCommit = 10 * time.Millisecond
 
@@ -63,6 +66,15 @@ func (s *stripe) commitInOrder(batch *mvcc.Batch) {
 	}
 }
 
+// commitBytes returns the size at which a batch is handed over. A large one keeps a core from requests for milliseconds, and the turn too if a
+// list needs it. Small ones store more records, which only a busy node feels. journal/waits-in-the-engine.md has the figures.
+func (l *loop) commitBytes() int {
+	if time.Duration(l.pressure.delay.Load()) < busyDelay {
+		return l.sizes.promptCommitBytes
+	}
+	return l.sizes.commitBytes
+}
+
 // commitSoon ends a turn. It waits for the engine only if that has not kept up.
 func (s *stripe) commitSoon() {
 	c, filled := &s.committer, s.env.Batch
@@ -70,7 +82,7 @@ func (s *stripe) commitSoon() {
 	case filled.Empty():
 	case int64(filled.Len()) >= s.sizes.turn/4:
 		s.commit() // so that the next turn sees whether large entries have flooded the engine
-	case filled.Len() >= s.sizes.commitBytes || s.loop.now()-c.last >= commitWithin:
+	case filled.Len() >= s.loop.commitBytes() || s.loop.now()-c.last >= commitWithin:
 		if c.needed = filled.Mark(); filled.OnlyWrites() {
 			c.needed = mvcc.Mark{}
 		}
