@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,7 +71,7 @@ func (r *rig) takesAPut(limit time.Duration) (err error) {
 	}
 }
 
-func TestFixThatDoesNotFitKeepsTheDisksFull(t *testing.T) {
+func TestFixThatDoesNotFitGivesItsRoomBack(t *testing.T) {
 	const rows = 22_000
 	splits := many(4, func(i int) []byte { return []byte(row(i * rows / 4)) })
 	r := newRig(t, devcluster.Options{Dir: smallDisks(t, 3, 400*mib), SplitKeys: splits, NodeArgs: withMemory(leastMemory)})
@@ -80,10 +81,10 @@ func TestFixThatDoesNotFitKeepsTheDisksFull(t *testing.T) {
 	r.eventually(time.Minute, r.healthy)
 	job, err := r.Fixes().Start(t.Context(), client.FixPlan{Spans: allRows, Set: &client.Set{Assignments: []string{"tax=2"}}})
 	r.must(err)
-	time.Sleep(15 * time.Second)
-	knownbug.Shows(t, "is full", r.takesAPut(30*time.Second))
-	_, err = r.CancelRewind(t.Context(), job.ID)
-	r.must(errors.Join(err, r.takesAPut(time.Minute)))
+	if err = r.commitsWithin(time.Minute, job.ID); err == nil || !strings.Contains(err.Error(), "does not fit") {
+		t.Fatalf("the fix ended in %v", err)
+	}
+	r.must(r.takesAPut(time.Minute))
 }
 
 func TestIndexesOfDeletedRowsKeepTheDisksFull(t *testing.T) {

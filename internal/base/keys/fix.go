@@ -151,6 +151,8 @@ func checkFixQuery(q *pb.FixQuery) error {
 		return invalid("the ids of a list of transactions must be sorted and distinct")
 	case q.GetRule() == nil:
 		return invalid("the query of a fix needs its rule")
+	case q.Earlier != 0 && (q.Earlier < q.Fix.At || !q.Again || q.Listing):
+		return invalid("a fix can be read as of an earlier time only for single keys, and not before its snapshot")
 	case q.Exceptions != nil:
 		if err := checkTransactionList(q.Exceptions); err != nil {
 			return err
@@ -182,7 +184,7 @@ func CheckFixWork(w *pb.FixWork) error {
 		return len(g.GetWrites()) == 0 || len(g.Transactions) == 0 || !TransactionSet(g.Transactions).Valid()
 	}) {
 		return invalid("a group of the fix has no keys, or malformed ids")
-	} else if w.Query.GetChanges() != nil || w.Refresh && len(w.Components) == 0 || (w.Refresh || w.Since != 0) && w.Stage == nil {
+	} else if w.Query.GetChanges() != nil || w.Refresh && len(w.Components) == 0 || (w.Refresh || w.Withdraw || w.Since != 0) && w.Stage == nil {
 		return invalid("a part of a fix has fields that do not go together")
 	} else if w.Query.GetFix().GetRestore() != nil && (w.Backup == nil || len(w.Components) > 0 || !AreBackupFiles(w.Backup.Files, w.Backup.Later)) {
 		return invalid("a part of a restore needs its spans and its files")

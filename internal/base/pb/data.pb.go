@@ -3670,6 +3670,8 @@ type PageResult struct {
 	// For a FixQuery, and how many rows match and have the values to be set already.
 	FixKeys      []*FixKey `protobuf:"bytes,1100,rep,name=fix_keys,json=fixKeys,proto3" json:"fix_keys,omitempty"`
 	FixUnchanged uint64    `protobuf:"varint,1101,opt,name=fix_unchanged,json=fixUnchanged,proto3" json:"fix_unchanged,omitempty"`
+	// For FixQuery.earlier. It has only those two.
+	FixEarlier *PageResult `protobuf:"bytes,4300,opt,name=fix_earlier,json=fixEarlier,proto3" json:"fix_earlier,omitempty"`
 	// For a CheckQuery, unless it found nothing. count is then how many versions or rows were judged.
 	Findings      *CheckFindings `protobuf:"bytes,1900,opt,name=findings,proto3" json:"findings,omitempty"`
 	Lookup        *LookupPage    `protobuf:"bytes,2300,opt,name=lookup,proto3" json:"lookup,omitempty"`
@@ -3930,6 +3932,13 @@ func (x *PageResult) GetFixUnchanged() uint64 {
 		return x.FixUnchanged
 	}
 	return 0
+}
+
+func (x *PageResult) GetFixEarlier() *PageResult {
+	if x != nil {
+		return x.FixEarlier
+	}
+	return nil
 }
 
 func (x *PageResult) GetFindings() *CheckFindings {
@@ -5212,8 +5221,7 @@ const file_data_proto_rawDesc = "" +
 	"\x05width\x18\x02 \x01(\x03R\x05width\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\x04R\aattempt\x12!\n" +
-	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\xe9\n" +
-	"\n" +
+	"\fspan_deletes\x18\x05 \x01(\bR\vspanDeletes\"\x9f\v\n" +
 	"\n" +
 	"PageResult\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
@@ -5248,7 +5256,9 @@ const file_data_proto_rawDesc = "" +
 	"\x06erased\x18\x88\x04 \x03(\v2\f.ebb.v1.SpanR\x06erased\x12%\n" +
 	"\x06locked\x18\xac\a \x03(\v2\f.ebb.v1.SpanR\x06locked\x12*\n" +
 	"\bfix_keys\x18\xcc\b \x03(\v2\x0e.ebb.v1.FixKeyR\afixKeys\x12$\n" +
-	"\rfix_unchanged\x18\xcd\b \x01(\x04R\ffixUnchanged\x122\n" +
+	"\rfix_unchanged\x18\xcd\b \x01(\x04R\ffixUnchanged\x124\n" +
+	"\vfix_earlier\x18\xcc! \x01(\v2\x12.ebb.v1.PageResultR\n" +
+	"fixEarlier\x122\n" +
 	"\bfindings\x18\xec\x0e \x01(\v2\x15.ebb.v1.CheckFindingsR\bfindings\x12+\n" +
 	"\x06lookup\x18\xfc\x11 \x01(\v2\x12.ebb.v1.LookupPageR\x06lookup\x123\n" +
 	"\vkey_changes\x18\xce\b \x03(\v2\x11.ebb.v1.KeyChangeR\n" +
@@ -5533,35 +5543,36 @@ var file_data_proto_depIdxs = []int32{
 	6,  // 64: ebb.v1.PageResult.erased:type_name -> ebb.v1.Span
 	6,  // 65: ebb.v1.PageResult.locked:type_name -> ebb.v1.Span
 	64, // 66: ebb.v1.PageResult.fix_keys:type_name -> ebb.v1.FixKey
-	65, // 67: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
-	66, // 68: ebb.v1.PageResult.lookup:type_name -> ebb.v1.LookupPage
-	67, // 69: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
-	12, // 70: ebb.v1.Change.before:type_name -> ebb.v1.Version
-	12, // 71: ebb.v1.Change.after:type_name -> ebb.v1.Version
-	12, // 72: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
-	12, // 73: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
-	68, // 74: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
-	12, // 75: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
-	12, // 76: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
-	5,  // 77: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
-	43, // 78: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
-	38, // 79: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
-	40, // 80: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
-	6,  // 81: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
-	56, // 82: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
-	69, // 83: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
-	70, // 84: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
-	17, // 85: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
-	16, // 86: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
-	48, // 87: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
-	6,  // 88: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
-	16, // 89: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
-	12, // 90: ebb.v1.Premise.found:type_name -> ebb.v1.Version
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	37, // 67: ebb.v1.PageResult.fix_earlier:type_name -> ebb.v1.PageResult
+	65, // 68: ebb.v1.PageResult.findings:type_name -> ebb.v1.CheckFindings
+	66, // 69: ebb.v1.PageResult.lookup:type_name -> ebb.v1.LookupPage
+	67, // 70: ebb.v1.PageResult.key_changes:type_name -> ebb.v1.KeyChange
+	12, // 71: ebb.v1.Change.before:type_name -> ebb.v1.Version
+	12, // 72: ebb.v1.Change.after:type_name -> ebb.v1.Version
+	12, // 73: ebb.v1.Change.discarded:type_name -> ebb.v1.Version
+	12, // 74: ebb.v1.Change.undamaged:type_name -> ebb.v1.Version
+	68, // 75: ebb.v1.Change.why:type_name -> ebb.v1.FixConflict
+	12, // 76: ebb.v1.ListedWrite.version:type_name -> ebb.v1.Version
+	12, // 77: ebb.v1.ListedWrite.cause:type_name -> ebb.v1.Version
+	5,  // 78: ebb.v1.ListedWrite.verdict:type_name -> ebb.v1.ListedWrite.Verdict
+	43, // 79: ebb.v1.Summary.tags:type_name -> ebb.v1.TagSummary
+	38, // 80: ebb.v1.Summary.samples:type_name -> ebb.v1.Change
+	40, // 81: ebb.v1.Summary.data:type_name -> ebb.v1.PrefixCount
+	6,  // 82: ebb.v1.AfterRewind.spans:type_name -> ebb.v1.Span
+	56, // 83: ebb.v1.AfterRewind.rule:type_name -> ebb.v1.Rule
+	69, // 84: ebb.v1.AfterRewind.exceptions:type_name -> ebb.v1.TransactionList
+	70, // 85: ebb.v1.AfterRewind.fix:type_name -> ebb.v1.Fix
+	17, // 86: ebb.v1.AfterRewind.drafted:type_name -> ebb.v1.Write
+	16, // 87: ebb.v1.Premises.conditions:type_name -> ebb.v1.Condition
+	48, // 88: ebb.v1.PremisesQuery.check:type_name -> ebb.v1.Premise
+	6,  // 89: ebb.v1.PremisesQuery.about:type_name -> ebb.v1.Span
+	16, // 90: ebb.v1.Premise.condition:type_name -> ebb.v1.Condition
+	12, // 91: ebb.v1.Premise.found:type_name -> ebb.v1.Version
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }

@@ -995,6 +995,8 @@ func (m *PageResult) decode(data []byte, borrow bool) error {
 			d.check(appendNew(&m.FixKeys).decode(d.delimited(), borrow))
 		case 1101:
 			m.FixUnchanged = d.varint()
+		case 4300:
+			d.check(orNew(&m.FixEarlier).decode(d.delimited(), borrow))
 		case 1900:
 			d.check(orNew(&m.Findings).decode(d.delimited(), borrow))
 		case 2300:

@@ -1051,6 +1051,7 @@ func (m *PageResult) CloneVT() *PageResult {
 	r.KeyVersions = m.KeyVersions.CloneVT()
 	r.UncheckedTransactions = m.UncheckedTransactions
 	r.FixUnchanged = m.FixUnchanged
+	r.FixEarlier = m.FixEarlier.CloneVT()
 	r.Findings = m.Findings.CloneVT()
 	r.Lookup = m.Lookup.CloneVT()
 	if rhs := m.Resume; rhs != nil {
@@ -4661,6 +4662,20 @@ func (m *PageResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FixEarlier != nil {
+		size, err := m.FixEarlier.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8c
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Lookup != nil {
 		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7302,6 +7317,10 @@ func (m *PageResult) SizeVT() (n int) {
 	}
 	if m.Lookup != nil {
 		l = m.Lookup.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FixEarlier != nil {
+		l = m.FixEarlier.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)

@@ -924,7 +924,9 @@ type FixQuery struct {
 	// If set, the answer is PageResult.key_changes, for what has happened after to. The fix then needs only its job.
 	Changes *ChangesQuery `protobuf:"bytes,13,opt,name=changes,proto3" json:"changes,omitempty"`
 	// The answer has the erased keys too, and names them as usual. Only a node may set it. It needs cluster version 7.
-	SeesErased    bool `protobuf:"varint,4300,opt,name=sees_erased,json=seesErased,proto3" json:"sees_erased,omitempty"`
+	SeesErased bool `protobuf:"varint,4300,opt,name=sees_erased,json=seesErased,proto3" json:"sees_erased,omitempty"`
+	// With again, the page also has what the fix would do to its keys as of this earlier timestamp, in PageResult.fix_earlier. It needs cluster version 7.
+	Earlier       int64 `protobuf:"varint,4301,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1057,13 @@ func (x *FixQuery) GetSeesErased() bool {
 		return x.SeesErased
 	}
 	return false
+}
+
+func (x *FixQuery) GetEarlier() int64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return 0
 }
 
 type ChangesQuery struct {
@@ -1636,7 +1645,7 @@ const file_fix_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\tR\x03tag\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x16\n" +
 	"\x06writes\x18\x03 \x01(\x04R\x06writes\x12\x15\n" +
-	"\x05first\x18\xb8\x17 \x01(\x03R\x05first\"\xad\x03\n" +
+	"\x05first\x18\xb8\x17 \x01(\x03R\x05first\"\xc8\x03\n" +
 	"\bFixQuery\x12\x1d\n" +
 	"\x03fix\x18\x01 \x01(\v2\v.ebb.v1.FixR\x03fix\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12 \n" +
@@ -1655,7 +1664,8 @@ const file_fix_proto_rawDesc = "" +
 	"\x06fenced\x18\f \x01(\bR\x06fenced\x12.\n" +
 	"\achanges\x18\r \x01(\v2\x14.ebb.v1.ChangesQueryR\achanges\x12 \n" +
 	"\vsees_erased\x18\xcc! \x01(\bR\n" +
-	"seesErased\"\x86\x01\n" +
+	"seesErased\x12\x19\n" +
+	"\aearlier\x18\xcd! \x01(\x03R\aearlier\"\x86\x01\n" +
 	"\fChangesQuery\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x14\n" +
 	"\x05units\x18\x02 \x01(\bR\x05units\x12\x16\n" +

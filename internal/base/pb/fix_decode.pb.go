@@ -258,6 +258,8 @@ func (m *FixQuery) decode(data []byte, borrow bool) error {
 			d.check(orNew(&m.Changes).decode(d.delimited(), borrow))
 		case 4300:
 			m.SeesErased = d.varint() != 0
+		case 4301:
+			m.Earlier = int64(d.varint())
 		default:
 			d.unknown(&m.unknownFields)
 		}

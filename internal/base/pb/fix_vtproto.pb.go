@@ -301,6 +301,7 @@ func (m *FixQuery) CloneVT() *FixQuery {
 	r.Fenced = m.Fenced
 	r.Changes = m.Changes.CloneVT()
 	r.SeesErased = m.SeesErased
+	r.Earlier = m.Earlier
 	if rhs := m.Only; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1171,6 +1172,15 @@ func (m *FixQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Earlier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Earlier))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8c
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.SeesErased {
 		i--
@@ -2168,6 +2178,9 @@ func (m *FixQuery) SizeVT() (n int) {
 	}
 	if m.SeesErased {
 		n += 4
+	}
+	if m.Earlier != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Earlier))
 	}
 	n += len(m.unknownFields)
 	return n

@@ -49,6 +49,8 @@ const (
 	GateFixBounds Gate = Version7
 	// GateFixErasures is for FixQuery.sees_erased, FixWork.withdraw and FixWork.erased, which it would refuse.
 	GateFixErasures Gate = Version7
+	// GateFixEarlier is for FixQuery.earlier, which it would refuse.
+	GateFixEarlier Gate = Version7
 	// GateFixWrites is for ChangesQuery.written, which it would refuse.
 	GateFixWrites Gate = Version7
 	// GateCounterRules is for CounterRules, which it could neither log nor apply, and for the settings that go with them.

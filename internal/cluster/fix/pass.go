@@ -22,6 +22,8 @@ const (
 	firstPause, longestPause = 10 * time.Millisecond, 500 * time.Millisecond
 	// previewPatience is how long a preview goes on asking for one part.
 	previewPatience = 15 * time.Second
+	// fullPatience is how long a part waits for room on the disks. Others' writes are refused meanwhile too.
+	fullPatience = 3 * time.Second
 )
 
 // pass is a coordinator's reading of a fix as of one timestamp, which it deals out among the nodes.
@@ -187,10 +189,17 @@ func isFinal(err error) bool {
 
 // persist repeats something until it succeeds, or is sure not to.
 func (p *pass) persist(ctx context.Context, try func(ctx context.Context, failures int) error) error {
+	fullSince := sched.Forever
 	for failures, began := 0, p.Runtime.Mono(); ; failures++ {
 		bounded, cancel := p.Runtime.WithTimeout(ctx, WorkTimeout)
 		err := try(bounded, failures)
 		cancel()
+		if !pb.Is(err, pb.Code_DISK_FULL) {
+			fullSince = sched.Forever
+		} else if fullSince = min(fullSince, p.Runtime.Mono()); p.Runtime.Mono()-fullSince >= fullPatience {
+			err = pb.Errorf(pb.Code_LIMIT, "the fix does not fit, so it has changed nothing and gives its room back; it needs twice the size of the rows that it writes, "+
+				"so take fewer at a time: %s", pb.AsError(err).Message)
+		}
 		if p.tally.noteTrouble(err); err == nil || isFinal(err) {
 			return err
 		} else if p.staging == nil && p.Runtime.Mono()-began > previewPatience ||

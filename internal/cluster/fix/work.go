@@ -259,6 +259,9 @@ func asPlanned(k *pb.FixKey, planned write) bool {
 func (w *worker) follow(ctx context.Context) error {
 	q := w.newQuery()
 	q.Again = !slices.ContainsFunc(w.Spans, func(s *pb.Span) bool { return !keys.IsPoint(s) })
+	if q.Again && w.Backup == nil && w.Policy().Allows(pb.GateFixEarlier) {
+		q.Earlier = w.Since
+	}
 	page, covered, rest, err := w.readPage(ctx, w.Spans, w.At, q)
 	if err != nil {
 		return err
@@ -291,13 +294,18 @@ func (w *worker) follow(ctx context.Context) error {
 			w.stager.retract(key)
 		}
 	}
-	return w.uncount(ctx, covered, q.Again)
+	return w.uncount(ctx, covered, q.Again, page.FixEarlier)
 }
 
 // uncount takes out of the account what the keys of some spans were counted as, but for those that are shared.
-func (w *worker) uncount(ctx context.Context, spans []*pb.Span, again bool) (err error) {
+// It reads them, unless it is given the page.
+func (w *worker) uncount(ctx context.Context, spans []*pb.Span, again bool, read *pb.PageResult) (err error) {
 	before := w.counter()
 	q := before.newQuery()
+	if read != nil {
+		before.countOwn(read)
+		spans = nil
+	}
 	for q.Again = again; len(spans) > 0; {
 		var page *pb.PageResult
 		if page, _, spans, err = w.readPage(ctx, spans, w.Since, q); err != nil {

@@ -131,7 +131,7 @@ func (h *History) asOfMarker(i int, stored, upTo int64) Version {
 	}
 	selective := m.Rule.Selective()
 	if len(h.memos) > 1 || selective {
-		h.remember()
+		h.Remember()
 	}
 	var v Version
 	if selective && h.judge(i, stored, upTo) {

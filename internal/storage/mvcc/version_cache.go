@@ -52,9 +52,9 @@ func (t *versionCache) mark(s *stored) {
 	}
 }
 
-// remember keeps copies of the present key's first few versions as they are passed, for a caller that will come back to them.
+// Remember keeps copies of the present key's first few versions as they are passed, for a caller that will come back to them.
 // They lack Switched and Premises.
-func (h *History) remember() {
+func (h *History) Remember() {
 	if h.trailing != h.serial {
 		h.trailing, h.versionCache = h.serial, h.versionCache[:0]
 	}

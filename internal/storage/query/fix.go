@@ -49,7 +49,7 @@ func (p *page) fix(q *pb.FixQuery) error {
 		return p.fixWritten(q)
 	} else if q.Changes != nil {
 		return p.fixChanges(q)
-	} else if p.request.At < q.Fix.At {
+	} else if p.request.At < max(q.Fix.At, q.Earlier) {
 		return pb.Errorf(pb.Code_UNAVAILABLE, "the range has yet to reach the fix's snapshot")
 	} else if err := p.reader.Readable(keys.OldestOfFix(q.Fix, q.To)); err != nil {
 		return err
@@ -64,26 +64,61 @@ func (p *page) fix(q *pb.FixQuery) error {
 	if err != nil {
 		return err
 	}
+	earlier, err := p.newEarlier(q, stays)
+	if err != nil {
+		return err
+	}
 	var failure error
 	err = p.each(p.walkOfFix(q), func(c *mvcc.Cursor) bool {
-		if p.full() || f.exhausted() {
+		if p.full() || f.exhausted() || earlier != nil && earlier.full() {
 			return false
+		} else if q.Again { // a fixer comes back to the newest versions, and a seek costs more than all else
+			c.Remember()
 		}
-		var k fixed
-		switch k, failure = f.judge(c); {
-		case failure != nil:
-		case k.unchanged:
-			p.result.FixUnchanged++
-		case k.FixKey == nil:
-			c.Miss()
-		case q.Listing:
-			p.listFixed(q, c, k)
-		default:
-			p.addFixed(q, c, k)
+		if failure = p.takeFixed(q, c, f); failure == nil && earlier != nil {
+			failure = earlier.takeFixed(earlier.query, c, earlier.fixer)
 		}
 		return failure == nil
 	})
 	return cmp.Or(err, failure)
+}
+
+// earlierPage is a page's keys as of pb.FixQuery.Earlier. It shares the page's pass.
+type earlierPage struct {
+	page
+	query *pb.FixQuery
+	fixer fixer
+}
+
+// newEarlier returns nil unless the query asks for one. It may move the page's end.
+func (p *page) newEarlier(q *pb.FixQuery, stays func(txn uint64, at int64) bool) (e *earlierPage, err error) {
+	if q.Earlier == 0 {
+		return nil, nil
+	}
+	p.result.FixEarlier = new(pb.PageResult)
+	e = &earlierPage{page: page{Limits: p.Limits, reader: p.reader, request: &pb.Page{Spans: p.spans(), At: q.Earlier}, result: p.result.FixEarlier}, query: q.CloneVT()}
+	e.query.Values = false
+	if e.fixer, err = e.newFixer(e.query, stays); e.end != nil {
+		p.end = e.end
+	}
+	return e, err
+}
+
+// takeFixed judges the present key, and gives the page what the fix does to it.
+func (p *page) takeFixed(q *pb.FixQuery, c *mvcc.Cursor, f fixer) error {
+	k, err := f.judge(c)
+	switch {
+	case err != nil:
+	case k.unchanged:
+		p.result.FixUnchanged++
+	case k.FixKey == nil:
+		c.Miss()
+	case q.Listing:
+		p.listFixed(q, c, k)
+	default:
+		p.addFixed(q, c, k)
+	}
+	return err
 }
 
 // claimBytes is about what a claim takes in memory.
@@ -157,9 +192,12 @@ func newFixKey() (*pb.FixKey, *pb.FixClaim) {
 // isOwn reports whether a version is one that a fix wrote.
 func isOwn(f *pb.Fix, s *mvcc.Stored) bool { return f.GetJob() != 0 && pb.FixOfTag(s.Tag) == f.Job }
 
-// beneathOwn returns the present key's newest version that a fix did not write.
-func beneathOwn(f *pb.Fix, c *mvcc.Cursor) mvcc.Version {
+// beneathOwn returns the present key's newest version as of the page's timestamp that a fix did not write.
+func (p *page) beneathOwn(f *pb.Fix, c *mvcc.Cursor) mvcc.Version {
 	v := c.Newest()
+	if v.At > p.request.At {
+		v = c.AsOf(p.request.At)
+	}
 	if f.Job != 0 && v.At > f.At && isOwn(f, c.Load(v)) {
 		return c.Before(v)
 	}

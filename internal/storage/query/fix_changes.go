@@ -24,7 +24,7 @@ func (p *page) fixChanges(q *pb.FixQuery) error {
 			return err
 		}
 		if p.end = deletes.End; !q.Changes.Values {
-			walk.After = q.To
+			walk.After, walk.OnlyWindow = q.To, true
 		}
 	}
 	err := p.each(walk, func(c *mvcc.Cursor) bool {
@@ -71,7 +71,7 @@ func (p *page) addChange(change *pb.KeyChange) {
 }
 
 func (p *page) readChange(q *pb.FixQuery, c *mvcc.Cursor, change *pb.KeyChange) {
-	if v := beneathOwn(q.Fix, c); v.At > q.To {
+	if v := p.beneathOwn(q.Fix, c); v.At > q.To {
 		change.Last = writingOf(v, c.Load(v))
 	}
 	for v := range c.Sparse(q.To, p.request.At, everyFix) {

@@ -54,6 +54,9 @@ func (l *ledger) readFix(n *node, q *pb.FixQuery, at int64, limits query.Limits)
 			l.read(n, r, r.markers, func(reader *mvcc.Reader) {
 				page, err := query.Run(reader, &pb.Page{Spans: spans, At: at, Query: &pb.Page_Fix{Fix: q}}, limits)
 				l.must(err)
+				if earlier := page.FixEarlier; earlier != nil {
+					page.FixKeys, page.FixUnchanged = earlier.FixKeys, earlier.FixUnchanged
+				}
 				if found, unchanged = append(found, page.FixKeys...), unchanged+page.FixUnchanged; !page.More {
 					spans = nil
 				}
@@ -108,7 +111,15 @@ func TestFixGoesOnFromItsDigestsAsAFreshReadingWould(t *testing.T) {
 			for _, at := range []int64{l.now, pick(l.world, rounds...)} {
 				q.First = pick(l.world, 0, 0, to+1+l.Int64N(q.Fix.At-to+1))
 				want, wantUnchanged := l.readFix(l.nodes[0], q, at, query.Limits{Bytes: 1 << 20, Work: 1 << 20, LongChain: 1 << 20})
-				got, unchanged := l.readFix(pick(l.world, l.nodes[:]...), q, at, query.Limits{Bytes: 1 << 20, Work: 1 << 20, LongChain: 2, Digests: digests})
+				asked, pageAt := q.CloneVT(), at
+				if l.IntN(3) == 0 { // beside a later page, which gives no values for it
+					asked.Earlier, pageAt = at, l.now
+					for _, k := range want {
+						k.Value = nil
+					}
+				}
+				limits := query.Limits{Bytes: pick(l.world, 60, 1<<20), Work: 1 << 20, LongChain: pick(l.world, 2, 2, 2, 256), Digests: digests}
+				got, unchanged := l.readFix(pick(l.world, l.nodes[:]...), asked, pageAt, limits)
 				if unchanged != wantUnchanged || !slices.EqualFunc(got, want, func(a, b *pb.FixKey) bool { return proto.Equal(a, b) }) {
 					t.Fatalf("seed %d: as of %d, %v\ngives %v\nnot   %v", seed, at, q, got, want)
 				}

@@ -139,14 +139,14 @@ func (r *reverter) createdByAdd(c *mvcc.Cursor, base pastWrite) bool {
 	if len(r.past) != 1 || r.past[0].Kind != chain.Add || base.Kind != chain.Absent {
 		return false
 	}
-	below := c.Before(beneathOwn(r.query.Fix, c))
+	below := c.Before(r.beneathOwn(r.query.Fix, c))
 	return below.At <= r.query.To && c.Load(below).RewoundTo == 0
 }
 
 // read fills past, and returns what lies beneath it. It leaves out the fix's own write.
 func (r *reverter) read(c *mvcc.Cursor) (base pastWrite, _ error) {
 	r.past, r.values, r.lastOff = r.past[:0], r.values[:0], 0
-	for v := beneathOwn(r.query.Fix, c); ; v = c.Before(v) {
+	for v := r.beneathOwn(r.query.Fix, c); ; v = c.Before(v) {
 		s := c.Load(v)
 		switch {
 		case v.At <= r.after:
@@ -168,8 +168,8 @@ func (r *reverter) read(c *mvcc.Cursor) (base pastWrite, _ error) {
 // readChain is read for a key that has been rewound, or is busy. It has only the writes of the key's digest.
 func (r *reverter) readChain(c *mvcc.Cursor) (base pastWrite, _ error) {
 	upTo := r.request.At
-	if beneathOwn(r.query.Fix, c) != c.Newest() {
-		upTo = c.Newest().At - 1
+	if newest := c.Newest(); newest.At <= upTo && r.beneathOwn(r.query.Fix, c) != newest {
+		upTo = newest.At - 1
 	}
 	d, err := r.digestOf(c, upTo)
 	if err != nil {

@@ -74,7 +74,7 @@ func (p *page) newSetter(q *pb.FixQuery, set *pb.FixSet) (*setter, error) {
 func (s *setter) exhausted() bool { return s.row.Spent()/exprStepsPerWork > s.Work }
 
 func (s *setter) judge(c *mvcc.Cursor) (fixed, error) {
-	f, present := s.query.Fix, beneathOwn(s.query.Fix, c)
+	f, present := s.query.Fix, s.beneathOwn(s.query.Fix, c)
 	d := s.digestOf(c, present)
 	snapshot, repaired := present, mvcc.Version{}
 	if present.At > f.At {
