@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/rows"
+	"github.com/ebbkv/ebb/internal/base/sched"
 )
 
 // erasingDuringFix runs a fix on the leader of "c0", and erases a key while some requests of it are held up.
@@ -165,5 +166,31 @@ func TestFixTakesChangesInRoundsAndKeepsThoseThatEnded(t *testing.T) {
 		} else if total > count+mostInARound {
 			o.fail("fix", "%d keys changed, and it planned %d again", count, total)
 		}
+	})
+}
+
+// The restore has begun to stage by the time that five of its keys are erased. It must count only the rows that it writes.
+func TestErasureTakesOnlyItsOwnPartOfALiveRestore(t *testing.T) {
+	play(t, calm(3), func(c *cluster) {
+		r, erased, erasing := c.newRestorers(), client.Span{Start: []byte("t/0/"), End: []byte("t/0/5")}, sched.NewGroup(c.driver)
+		r.damageAll()
+		erasing.Go(func() {
+			c.await(10*time.Second, func(req *pb.Request) bool { return req.GetStage().GetFix() != nil })
+			until := c.world.Now() + 2*time.Second
+			c.network.Lag = func(req *pb.Request) time.Duration {
+				if req.GetStage().GetFix() == nil && req.GetFixWork() == nil && req.GetPage().GetFix() == nil {
+					return 0
+				}
+				return max(until-c.world.Now(), 0)
+			}
+			r.erase(c.newActor(), erased)
+		})
+		job := r.newRestore(tenantKeys)
+		job.plan.Restore.Until = 0
+		r.try(context.Background(), c.admin, job)
+		if erasing.Wait(); job.err != nil || len(job.result.Setbacks) > 0 || job.result.Fix.Account.Writes() != uint64(len(r.keys)-5) {
+			c.fail(liveRestoreRule, "the restore ended in %v, with %+v and %+v", job.err, job.result.Fix.Account, job.result.Setbacks)
+		}
+		r.end()
 	})
 }

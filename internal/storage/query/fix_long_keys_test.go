@@ -12,6 +12,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/harness/eager"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
 )
@@ -140,51 +141,63 @@ func TestFixGoesOnFromItsDigestsAsAFreshReadingWould(t *testing.T) {
 	}
 }
 
+// laterRoundsAreCheap saves a key with some bad writes and many good ones, and reads it as a fix's rounds do.
+func laterRoundsAreCheap(t *testing.T, fix *pb.Fix, bad int) error {
+	const saves, budget = 5000, 1000
+	w := newWorld(t, 1, noFault)
+	defer w.close()
+	n, digests := w.nodes[0], query.NewDigests(256<<20)
+	save := func(key, tag string, rate, times int) {
+		w.commit(n, func(b *mvcc.Batch) {
+			for range times {
+				w.now++
+				b.Write(mvcc.User, []byte(key), w.now, mvcc.Stored{Exists: true, Value: fmt.Appendf(nil, `{"rate":%d,"n":%d}`, rate, w.now), Tag: tag, Alone: true, Count: 1})
+			}
+		})
+	}
+	save("k", "old", 1, 1)
+	save("next", "old", 1, 1)
+	q := &pb.FixQuery{Fix: fix, To: w.now, Values: true, Again: true, Rule: &pb.Rule{Filter: &pb.Filter{Tags: []string{"bad"}}}}
+	save("k", "bad", 9, bad)
+	save("k", "good", 9, saves)
+	fix.Job, fix.At = 1, w.now
+	save("k", "good", 9, saves)
+	// A page ends before the next key if the first has used up its budget.
+	isCheap := func(at int64) (cheap bool) {
+		w.read(n, n.replicas[0], nil, func(reader *mvcc.Reader) {
+			page, err := query.Run(reader, &pb.Page{Spans: []*pb.Span{keys.All()}, At: at, Query: &pb.Page_Fix{Fix: q}}, query.Limits{Bytes: 1 << 20, Work: budget, LongChain: 16, Digests: digests})
+			if w.must(err); len(page.FixKeys) != 1 || !strings.HasPrefix(string(page.FixKeys[0].Value), `{"rate":1,`) {
+				t.Fatalf("it gives %v", page.FixKeys)
+			}
+			cheap = !page.More
+		})
+		return cheap
+	}
+	if isCheap(w.now) {
+		t.Fatal("the first reading did not use up the budget")
+	}
+	for range 3 {
+		since := w.now
+		if save("k", "good", 9, 30); !isCheap(w.now) || !isCheap(since) {
+			return fmt.Errorf("a later round took over %d steps", budget)
+		}
+	}
+	return nil
+}
+
+func revertOfAmounts() *pb.Fix {
+	return &pb.Fix{Source: &pb.Fix_Revert{Revert: &pb.FixRevert{Additive: []string{"n"}}}}
+}
+
 // A round's work is that of the writes since the last, whatever lies beneath them.
 func TestRoundOfAFixReadsOnlyTheNewVersions(t *testing.T) {
-	const saves = 5000
-	for name, fix := range map[string]*pb.Fix{
-		"revert": {Source: &pb.Fix_Revert{Revert: &pb.FixRevert{Additive: []string{"n"}}}},
-		"set":    {Source: &pb.Fix_Set{Set: &pb.FixSet{Where: "true", Assignments: []string{"rate=1"}}}},
-	} {
-		w := newWorld(t, 1, noFault)
-		n, digests := w.nodes[0], query.NewDigests(256<<20)
-		save := func(tag string, rate, times int) {
-			w.commit(n, func(b *mvcc.Batch) {
-				for range times {
-					w.now++
-					b.Write(mvcc.User, []byte("k"), w.now, mvcc.Stored{Exists: true, Value: fmt.Appendf(nil, `{"rate":%d,"n":%d}`, rate, w.now), Tag: tag, Alone: true, Count: 1})
-				}
-			})
+	for _, fix := range []*pb.Fix{revertOfAmounts(), {Source: &pb.Fix_Set{Set: &pb.FixSet{Where: "true", Assignments: []string{"rate=1"}}}}} {
+		if err := laterRoundsAreCheap(t, fix, 1); err != nil {
+			t.Errorf("%v: %v", fix, err)
 		}
-		save("old", 1, 1)
-		q := &pb.FixQuery{Fix: fix, To: w.now, Values: true, Again: true, Rule: &pb.Rule{Filter: &pb.Filter{Tags: []string{"bad"}}}}
-		save("bad", 9, 1)
-		save("good", 9, saves)
-		fix.Job, fix.At = 1, w.now
-		save("good", 9, saves)
-		w.now++
-		w.commit(n, func(b *mvcc.Batch) { b.Write(mvcc.User, []byte("next"), w.now, mvcc.Stored{Exists: true}) })
-		// A page ends before the next key if the first has used up its budget.
-		isCheap := func(at int64) (cheap bool) {
-			w.read(n, n.replicas[0], nil, func(reader *mvcc.Reader) {
-				page, err := query.Run(reader, &pb.Page{Spans: []*pb.Span{keys.All()}, At: at, Query: &pb.Page_Fix{Fix: q}}, query.Limits{Bytes: 1 << 20, Work: saves / 5, LongChain: 16, Digests: digests})
-				if w.must(err); len(page.FixKeys) != 1 || !strings.HasPrefix(string(page.FixKeys[0].Value), `{"rate":1,`) {
-					t.Fatalf("%s: it gives %v", name, page.FixKeys)
-				}
-				cheap = !page.More
-			})
-			return cheap
-		}
-		if isCheap(w.now) {
-			t.Fatalf("%s: the first reading did not use up the budget", name)
-		}
-		for range 3 {
-			since := w.now
-			if save("good", 9, 30); !isCheap(w.now) || !isCheap(since) {
-				t.Errorf("%s: a later round took over %d steps", name, saves/5)
-			}
-		}
-		w.close()
 	}
+}
+
+func TestRoundOfARevertReadsEveryChosenWrite(t *testing.T) {
+	knownbug.Shows(t, "a later round took", laterRoundsAreCheap(t, revertOfAmounts(), 5000))
 }
