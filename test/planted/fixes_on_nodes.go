@@ -27,6 +27,12 @@ func init() {
 		{name: "fix: an erased key stays in the plan", unit: "TestErasureTakesOnlyItsOwnPartOfAFix", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix/withdraw.go", "err = s.follower.withdraw(ctx, p, erased)", "_ = p"},
 		}},
+		{name: "fix: a restore forgets what it counted an erased key as", unit: "TestErasureTakesOnlyItsOwnPartOfALiveRestore", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.compare", "; q.SeesErased {", "; false {"},
+		}},
+		{name: "fix: it waits for ever on full disks", unit: "TestFixThatFillsTheDisksIsRefusedAndDropsItsPieces", unitIn: "harness/sim", edits: []edit{
+			{"cluster/fix.persist", "!pb.Is(err, pb.Code_DISK_FULL)", "true"},
+		}},
 		{name: "fix: a round takes every change", unit: "TestFixTakesChangesInRoundsAndKeepsThoseThatEnded", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.listSomeChanges", "held += take(change)", "take(change)"},
 		}},

@@ -169,25 +169,27 @@ func TestFixTakesChangesInRoundsAndKeepsThoseThatEnded(t *testing.T) {
 	})
 }
 
-// The restore has begun to stage by the time that five of its keys are erased. It must count only the rows that it writes.
+// The restore has staged its keys by the time that five of them are erased. It must count only the rows that it writes.
 func TestErasureTakesOnlyItsOwnPartOfALiveRestore(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r, erased, erasing := c.newRestorers(), client.Span{Start: []byte("t/0/"), End: []byte("t/0/5")}, sched.NewGroup(c.driver)
 		r.damageAll()
-		erasing.Go(func() {
-			c.await(10*time.Second, func(req *pb.Request) bool { return req.GetStage().GetFix() != nil })
-			until := c.world.Now() + 2*time.Second
-			c.network.Lag = func(req *pb.Request) time.Duration {
-				if req.GetStage().GetFix() == nil && req.GetFixWork() == nil && req.GetPage().GetFix() == nil {
-					return 0
-				}
-				return max(until-c.world.Now(), 0)
+		until := time.Duration(0)
+		c.network.Lag = func(req *pb.Request) time.Duration {
+			if listing := req.GetPage().GetFix().GetChanges(); listing == nil || listing.Values || listing.All || req.GetPage().GetFix().Fix.Job == 0 {
+				return 0
+			} else if until == 0 {
+				until = c.world.Now() + 900*time.Millisecond
+				erasing.Go(func() { r.erase(c.newActor(), erased) })
 			}
-			r.erase(c.newActor(), erased)
-		})
+			return max(until-c.world.Now(), 0)
+		}
+		admin := c.admin.client
+		c.admin.client = client.Over(c.admin.process, startingAt{c.admin, c.replicasOf("t/0/0")[1]}, client.Options{Endpoints: endpointsIn(c)})
 		job := r.newRestore(tenantKeys)
 		job.plan.Restore.Until = 0
 		r.try(context.Background(), c.admin, job)
+		c.admin.client = admin
 		if erasing.Wait(); job.err != nil || len(job.result.Setbacks) > 0 || job.result.Fix.Account.Writes() != uint64(len(r.keys)-5) {
 			c.fail(liveRestoreRule, "the restore ended in %v, with %+v and %+v", job.err, job.result.Fix.Account, job.result.Setbacks)
 		}
