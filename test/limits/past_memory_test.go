@@ -100,7 +100,7 @@ func TestRewindOfLongKeysPassesTheMemory(t *testing.T) {
 	r.writeBatches(t.Context(), "bad", 100_000, 100, func(i int) client.Write {
 		return client.Put(fmt.Appendf(nil, "row/%x", valueOf(row(i), 0, 1000)[8:]), nil)
 	})
-	knownbug.Shows(t, "is over its", r.passesMemoryIn(func(ctx context.Context) error {
+	r.must(r.passesMemoryIn(func(ctx context.Context) error {
 		_, err := r.rewindTag(ctx, "bad")
 		select { // The peak comes while the rewind settles.
 		case <-ctx.Done():
@@ -119,7 +119,7 @@ func TestRepairOfLargeValuesPassesTheMemory(t *testing.T) {
 			r.must(err)
 		}
 	}
-	knownbug.Shows(t, "is over its", r.passesMemoryIn(func(ctx context.Context) error {
+	r.must(r.passesMemoryIn(func(ctx context.Context) error {
 		job, err := r.rewindTag(ctx, "bad")
 		for i := 0; i < 2 && err == nil; i++ {
 			job, err = r.Undo(ctx, job.ID, "")

@@ -68,7 +68,8 @@ func (r *Reader) storeVersions(marker int, from []byte, budget int) (edits *Edit
 		}
 		return true
 	})
-	edits.standalone = resume != nil && r.view.Space == User
+	// A large value ends the step, since the next must first see whether the engine has room for another.
+	edits.standalone = resume != nil && r.view.Space == User && edits.Added < largeValue
 	return edits, resume, err
 }
 
