@@ -7,11 +7,11 @@ import (
 	"testing"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // overwritten writes some rows twice, in transactions of ten, and takes the second time back. It returns the plan of the undo.
-func overwritten(tb testing.TB, rows, size int) (*store, *Plan) {
-	s := newStore(tb, numbered("inv/", rows/2))
+func (s *store) overwritten(rows, size int) *Plan {
 	var to int64
 	for _, tag := range []string{"load", "bad"} {
 		to = s.now
@@ -28,7 +28,7 @@ func overwritten(tb testing.TB, rows, size int) (*store, *Plan) {
 		}
 	}
 	s.apply(1, Spec{Spans: everything, To: to, Rule: &pb.Rule{}})
-	return s, s.planOf(undoOf(s.now))
+	return s.planOf(undoOf(s.now))
 }
 
 // putScattered writes so many of the rows again.
@@ -43,6 +43,7 @@ func (s *store) putScattered(rows, n int) {
 // readFor returns how many bytes of the engine's files a round of a plan reads, with nothing cached.
 func (s *store) readFor(p *Plan) int64 {
 	s.must(s.engine.Close())
+	s.options.ManualFlush = false // or reads are not counted
 	s.open()
 	before := s.engine.Stats().ReadBytes
 	s.round(p, 2)
@@ -53,7 +54,9 @@ func TestAnUndoOfPutsReadsNoVersions(t *testing.T) {
 	t.Parallel()
 	const rows, size, later = 20_000, 2000, 1000
 	const most = rows * size / 8
-	s, p := overwritten(t, rows, size)
+	// The rows are flushed together, so that no compaction is due, whose reads would be counted too.
+	s := openStore(t, mvcc.Options{Dir: t.TempDir(), Memory: 600 << 20, ManualFlush: true}, began, []string{numbered("inv/", rows/2)})
+	p := s.overwritten(rows, size)
 	for _, round := range []string{"first", "second"} {
 		s.putScattered(rows, later)
 		if read := s.readFor(p); read > most {
@@ -94,7 +97,8 @@ func TestAnUndoReadsTheBaseThatItGoesBackTo(t *testing.T) {
 // BenchmarkUndoReading follows the undo of a million rows through rounds of ever fewer later puts. Run it with -benchtime 1x.
 func BenchmarkUndoReading(b *testing.B) {
 	const rows = 1_000_000
-	s, p := overwritten(b, rows, 300)
+	s := newStore(b, numbered("inv/", rows/2))
+	p := s.overwritten(rows, 300)
 	b.ReportMetric(0, "ns/op")
 	for i, later := range []int{100_000, 100_000, 10_000, 1000} {
 		s.putScattered(rows, later)

@@ -18,6 +18,7 @@ import (
 //
 // The index cannot know a chain's base, since a put does not read what it replaces. But most bases are cheap to find:
 //
+//	the visit can do without      see ForgoBase
 //	the first write is an add     its result less its amount, unless that is 0, which may stand for an absent key
 //	the key is new                an iterator that skips the blocks of later versions finds nothing beneath it
 //	otherwise                     the base is read; and so is a short chain, which lies in the same blocks
@@ -145,12 +146,7 @@ func (c *Cursor) openChains(spans []*pb.Span) (*changedKeys, *indexedChains) {
 		if few != nil || i%chunksPerYield == chunksPerYield-1 {
 			c.yield()
 		}
-		chunk := &l.chunks[i]
-		b := selectedBody{bodyReader: k.keep(few.sift(store.withFacts(chunk))), Selection: Selection{After: chains.floor, UpTo: c.walk.UpTo}, chunk: chunk}
-		for _, w := range chunk.writers {
-			b.writers = append(b.writers, w.by != nil)
-		}
-		k.bodies = append(k.bodies, b)
+		k.load(few.sift(store.withFacts(&l.chunks[i])), &l.chunks[i], chains.floor, c.walk.UpTo)
 	}
 	if err = store.close(); errors.Is(err, errNoFacts) {
 		return nil, nil

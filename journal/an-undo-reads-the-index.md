@@ -1,0 +1,64 @@
+# An undo reads the index, and not the versions
+
+## The problem
+
+An undo of 3 million rows had not committed after a minute beside 25,000 scattered puts a second, on three nodes of two cores. Writers are [limited to a share of the reading's speed](rounds-that-converge.md), so that speed is also theirs.
+
+| Profiles of all three nodes, CPU-seconds | The first 15 s | The next 45 s |
+|---|---|---|
+| The ranges' pages | 21.4 | 31.9 |
+| Of that, replaying keys from their versions | 11.2 | 6.8 |
+| Of that, seeking the keys that had been written since | Not told apart | 23.4 |
+| The coordinator | Under 1 | Under 1 |
+
+So the coordinator was not worth touching. Nearly all the time went on loading and decompressing blocks of versions, and on a real disk each of those is a read.
+
+**The limit.** The index of changes has every write of a chain in about 25 bytes, in order. Merging one takes a quarter of a microsecond, and passing over one about a tenth. A key's versions took 25 to 65 µs.
+
+## Why the versions were read
+
+- **The first reading** took its writes from the index, but the index cannot know a chain's base. So it read every key that had been overwritten.
+- **A later round** must know which writes lie beneath each new put. It had only the new writes from the index, and sought each key.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Record in the index what a put replaced | A put would have to read first. Every write would pay, for a rare repair. |
+| Skip a key that an earlier round found held | Scattered puts seldom meet twice. Not built. |
+| **Leave out a base that cannot matter** | Chosen. The planner uses it only to replay adds, and to name a key that goes back to a number below zero. A short chain of puts needs neither if one of them stays, or if none can be switched off. |
+| **Sift the whole index for the new keys' changes** | Chosen for later rounds, unless the new writes are under one in 512 of the range's, or one in 2,048 on a slow disk. A fence's few keys are still sought. |
+
+A page leaves out the base however it was read. So the simulator still compares every such page with one from the versions alone, and now does so for an undo's later rounds too.
+
+## What each gained
+
+`BenchmarkUndoReading` has a million rows of 300 bytes in two ranges. These are the planner's and the ranges' CPU together, in ms, on a crowded machine. The first change alone makes the first row, and the second makes the others.
+
+| Round | From the versions, one run | From the index, two runs |
+|---|---|---|
+| The first, with 100,000 later puts | 4,863 | 851 and 1,044 |
+| 100,000 more | 2,556 | 441 and 492 |
+| 10,000 more | 1,203 | 84 and 96 |
+| 1,000 more | **115** | 152 and 170 |
+
+The last row loses: that machine was so busy that its reads counted as slow.
+
+On three real nodes of 1 GiB, with the load above and no limit on the writers, the undo committed in **3.4 s in its first attempt**, with a fence of 0.2 s. Before, it had failed two attempts after 61 s. Each is one run on a crowded machine.
+
+## What is left
+
+- A chain with an add, a rewind by tag of overwritten keys, and a preview's summary still need the versions.
+- So does a replica whose index has forgotten the rewind, as after a restart.
+- The parts of a large range each load all its chunks. So a small node, which may not load so much, reads the versions. Copying only a part's own keys would lift that eightfold.
+- Reads count as slow on a starved host too. A round of few keys is then sifted, at up to twice the CPU of seeking them.
+
+## Previews that discard or doubt
+
+Release 0.6.0 took six times the CPU for these after ten times the later writes. That no longer shows, and nothing was changed for it here. One node was restarted with 3,000 damaged keys among the later ones.
+
+| CPU-seconds, the mean of five | 300,000 later writes | 3 million |
+|---|---|---|
+| By tag | 0.05 | 0.08 |
+| With `--dependents undo` | 0.06 | 0.07 |
+| With `--doubtful` | 0.09 | 0.11 |
