@@ -1,6 +1,6 @@
 # Rounds that converge
 
-**None of this design is built.** Only its model is, in `test/models/rounds`. The states and ticks below are the model's, and measure nothing of the product.
+This is the design as it stood before any of it was built, and its model is in `test/models/rounds`. [Slowing the writers](slowing-writers.md) has the limit and the loop as they were built. The states and ticks below are the model's, and measure nothing of the product.
 
 ## The problem
 

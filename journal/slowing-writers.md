@@ -61,7 +61,7 @@ So it always commits, but a writer of twice the speed makes it take eight times 
 
 ## Wrong guesses
 
-- The ceiling was first corrected from its own last value. But rates come two askings after the ceiling that they follow, and it swung down to a twentieth of the limit. It is now worked out from the rates alone.
+- The ceiling was first corrected from its own last value. But rates come two askings after the ceiling that they follow, and it swung to under half of what was right. It is now worked out from the rates alone.
 - Transactions that were turned back first took their chance, and one waited 4.3 s in the simulator. Now the older may add to a larger debt, and the slowest took about 1 s.
 - The 500 writes a node first held for good. With a slow reading that left 1.5 s to the fence, against 0.2 s now.
 - The limit first ended with each attempt. Steady setbacks would then have given the writers two free rounds each time.
@@ -70,7 +70,7 @@ So it always commits, but a writer of twice the speed makes it take eight times 
 
 It gains nothing from this, and its rounds are as they were. The rulings' read inside an undo's fence costs nothing that shows. Over 21 idle undos of 30,000 rows on three nodes, the fence's median was 12.1, 12.0 and 9.6 ms in 0.6.0, and 12.1, 11.5 and 9.1 ms now, taken in turn.
 
-On 75 simulated nodes, after ten seconds of reading the preview, the stall was 162 ms on sound hosts and 432 ms on the others, in one trial each. The latter was five sweeps in turn of 40 to 90 ms, each waiting for one starved node, and two writes of the job's record.
+On 75 simulated nodes, after ten seconds of reading the preview, the stall was 162 ms on sound hosts and 432 ms on the others, in one trial each. The latter was five sweeps in turn of 30 to 90 ms, each waiting for one starved node, and two writes of the job's record.
 Three ways to shorten that were looked at, and **none was built or timed**.
 
 | Option | Why not |
