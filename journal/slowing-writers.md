@@ -70,7 +70,8 @@ So it always commits, but a writer of twice the speed makes it take eight times 
 
 It gains nothing from this, and its rounds are as they were. The rulings' read inside an undo's fence costs nothing that shows. Over 21 idle undos of 30,000 rows on three nodes, the fence's median was 12.1, 12.0 and 9.6 ms in 0.6.0, and 12.1, 11.5 and 9.1 ms now, taken in turn.
 
-On 75 simulated nodes, after ten seconds of reading the preview, the stall was 162 ms on sound hosts and 432 ms on the others, in one trial each. The latter was five sweeps in turn of 30 to 90 ms, each waiting for one starved node, and two writes of the job's record.
+On 300 simulated nodes, after ten seconds of reading the preview, the stall was 410 ms on sound hosts and 863 ms on the others, in one trial each. No trial asked the ranges for their rates, not even with a third of a core for the job.
+On 75 nodes the job made 1,521 and 1,490 requests, against 1,518 and 1,517 before. The stall of 432 ms there on the starved hosts was five sweeps in turn of 30 to 90 ms, each waiting for one starved node, and two writes of the job's record.
 Three ways to shorten that were looked at, and **none was built or timed**.
 
 | Option | Why not |
