@@ -32,7 +32,7 @@ Any replica gives the same page as of a timestamp that it has closed. So the tai
 | Give the late request up, and ask another replica | Not built. Followers close a fresh timestamp only with the next heartbeat, and a page may be late because it is large. Either way the work would begin again. |
 | Ask two replicas from the start | Not built. It doubles the work of a small cluster, whose repair is bound by CPU. |
 | Ask again after a fixed time | Not built. Rounds took from 26 to 400 ms at the median, and a late repair's pages take seconds. |
-| **Ask again once 90% have come, for those that have taken twice their mean** | Chosen, and [later deleted](smaller-core.md). The first answer stands. A reading of under ten parts is left alone. |
+| **Ask again once 90% have come, for those that have taken twice their mean** | Chosen, [later deleted](smaller-core.md), and [brought back](simulated-repair.md). The first answer stands. A reading of under ten parts is left alone. |
 
 I first allowed only a tenth of a reading's pages to be asked for twice. In 1 seed of 8 in the simulator, pages that were only a little late used that up, and the repair waited 2 s for the slow node. Now the factor doubles with each tenth instead.
 
