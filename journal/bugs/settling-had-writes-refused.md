@@ -24,11 +24,16 @@ go run -C bench ./deep -data DIR -ranges 4 build
 go run -C bench ./deep -data DIR -memory 256MiB overwrite:3 rest disk:20 cold calm:15 wide settle:15
 ```
 
-| | Before | After |
-|---|---|---|
-| Puts | Some timed out after 30 s, "behind with writes" | p99 161 ms, and 207 at worst |
-| Until the markers are gone | 61 s | 164 s |
+| | 15 a second: before | After | 500 a second: before | After |
+|---|---|---|---|---|
+| A put's p99; the slowest, s | 23; 24 | 0.16; 0.21 | 25; 27 | 0.19; 0.29 |
+| A get's p99, ms | 70 | 49 | 58 | 30 |
+| The most sublevels | 39 | 12 | 44 | 12 |
+| Until the markers are gone, s | 78 | 164 | 148 | 233 |
+| Compacted by then, MB | 773 | 1,926 | 1,324 | 2,301 |
 
-**Cost.** Markers last until the disk has taken the work. Before, they went sooner and left the compactions to be done.
+In another run before the fix, puts timed out after 30 s. With 500 a second the budget was in force and no deadline had passed, so the five minutes are not needed: lateness does not show a level 0 that is deepening.
+
+**Cost.** Markers last until the disk has taken the work. Before, they went sooner and left the compactions to be done. A shallower level 0 may also mean more bytes compacted in all, which was not measured.
 
 **Test.** `TestSettlingOnASlowDiskRefusesNoWrite` for flushes, and `TestEditsWaitForCompactionButGetAShare`.
