@@ -78,6 +78,16 @@ Each is a knob in the trial commits, and ran at 78,000 a second unless it says o
 The heap has about 80,000 live objects, of which no kind is 7%. Marking them takes 4 ms of CPU at the start and 25 to 35 under load, apparently because they then lie scattered over 800 MB of garbage. An operation allocates about 4 KB, and the largest site has 15% of that.
 So halving the harm takes halving the allocations all along the request's path. By the table above, that would gain under a tenth of the p99.
 
+## The cold repair's three reads a key
+
+Nothing was changed here. A cold preview of 1,500 scattered keys (`bench/deep -ranges 4 -memory 2GiB cold preview:h6x10`) made 3,995 reads, which were sorted by their callers.
+
+| Blocks of | Data | Older values | Indexes | Filters |
+|---|---|---|---|---|
+| For each key | 1.91 | 0.45 | 0.29 | 0.02 |
+
+The two data blocks are probably the bad version's and the earlier one's, which lie in different levels. So keeping older values inline, or all indexes in memory, would save a quarter at most. Four times fewer takes a preview that does not compare the values.
+
 ## Wrong guesses
 
 - Every 256 KiB, all three logs grow at about the same moment, with a slower sync. I expected that to show in the writes' tail. It does not.
