@@ -1,6 +1,7 @@
 package store
 
 import (
+	"github.com/ebbkv/ebb/internal/base/trial"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ func (l *loop) commit() {
 
 // commit does so for one stripe.
 func (s *stripe) commit() {
+	defer trial.Since("inturn", time.Now(), 300*time.Microsecond)
 	c := &s.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -112,5 +114,10 @@ func (s *stripe) commitHanded() {
 	c := &s.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	defer trial.Since("commit", time.Now(), 300*time.Microsecond)
+	c.batch.Sliced = sliced
 	s.commitInOrder(c.batch)
+	c.batch.Sliced = false
 }
+
+var sliced = trial.On("slice")

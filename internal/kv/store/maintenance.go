@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"github.com/ebbkv/ebb/internal/base/trial"
 	"slices"
 	"time"
 
@@ -103,6 +104,7 @@ func (s *Store) maintain(w *maintenanceWorker) {
 				continue
 			}
 			step.Pace(work)
+			trial.Note("maintain", time.Now(), time.Millisecond)
 			if err := step.Run(s.sizes.maintenanceBudget); err != nil {
 				s.fail(err)
 				return
