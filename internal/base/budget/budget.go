@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/base/trial"
 )
 
 const (
@@ -40,6 +41,8 @@ const (
 	// longestPause is how soon paused work notices that the level or its debt has risen.
 	longestPause = 10 * time.Millisecond
 )
+
+var calm = trial.On("calm")
 
 // Config describes the machine.
 type Config struct {
@@ -155,6 +158,9 @@ func (b *Budget) deepestDebt() (debt float64) {
 // floor returns the cores that a class may use whatever requests are seeing.
 func (b *Budget) floor(c Class) float64 {
 	debt := min(b.classes[c].debt, 1)
+	if calm && (c == Flush || c == Compaction) {
+		return (0.06 + debt*debt/2) * b.Cores
+	}
 	return (terms[c].floor + debt*debt/2) * b.Cores
 }
 
@@ -206,6 +212,9 @@ func (b *Budget) pause(c Class) (pause time.Duration) {
 			if terms[other].rank < terms[c].rank {
 				spare = max(spare, b.classes[other].claims-b.updated)
 			}
+		}
+		if calm && (c == Flush || c == Compaction) && b.level.weight() == 1 {
+			spare = time.Hour
 		}
 		if pause = min(spare, own.floor.due(b.floor(c))); pause > 0 {
 			own.claims = b.updated + claimTime

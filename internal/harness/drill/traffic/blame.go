@@ -73,6 +73,14 @@ func (r *Run) blame() {
 	for i, kind := range kinds {
 		row(kind, func(m uint16) bool { return m&(1<<i) != 0 })
 	}
+	for slot := range 3 {
+		other := func(t timed) bool {
+			at := r.start.Add(time.Duration(t.due) * time.Microsecond)
+			return trial.Slot(at) != slot || at.UnixMilli()%400 < 30
+		}
+		calm := func(m uint16) bool { return m&1 == 0 }
+		fmt.Printf("@slot%d %s get %s\n", slot, describe(slices.DeleteFunc(slices.Clone(all), other), calm), describe(slices.DeleteFunc(slices.Clone(gets), other), calm))
+	}
 	row("no-brief", func(m uint16) bool { return m&0b1011_1110_0001 == 0 })
 	row("none", func(m uint16) bool { return m == 0 })
 }
