@@ -42,7 +42,7 @@ const (
 	longestPause = 10 * time.Millisecond
 )
 
-var calm = trial.On("calm")
+var calm, hasty = trial.On("calm"), trial.On("hasty")
 
 // Config describes the machine.
 type Config struct {
@@ -229,7 +229,7 @@ func (b *Budget) pause(c Class) (pause time.Duration) {
 // unhurried reports whether a class keeps to its floor, though there may be time to spare. Nobody gains by an early flush, and one
 // that takes a whole core makes requests late before the level has fallen. journal/waits-in-the-engine.md has the figures.
 func (b *Budget) unhurried(c Class) bool {
-	return c == Flush && b.classes[c].debt < unhurriedDebt && b.level.weight() == 1
+	return !hasty && c == Flush && b.classes[c].debt < unhurriedDebt && b.level.weight() == 1
 }
 
 // Report is a budget's state.

@@ -23,7 +23,7 @@ var (
 func On(knob string) bool { return slices.Contains(knobs, knob) }
 
 // Slot changes every 400 ms, in every process at once.
-func Slot(t time.Time) int { return int(uint64(t.UnixMilli()/400) * 0x9e3779b97f4a7c15 >> 40 % 3) }
+func Slot(t time.Time) int { return int(uint64(t.UnixMilli()/250) * 0x9e3779b97f4a7c15 >> 40 % 3) }
 
 // Since notes something that has just ended, if it took long enough.
 func Since(kind string, began time.Time, least time.Duration) {

@@ -84,7 +84,7 @@ func (s *stripe) commitSoon() {
 	case filled.Empty():
 	case int64(filled.Len()) >= s.sizes.turn/4:
 		s.commit() // so that the next turn sees whether large entries have flooded the engine
-	case filled.Len() >= [...]int{256 << 10, 96 << 10, 40 << 10}[trial.Slot(time.Now())] || s.loop.now()-c.last >= commitWithin:
+	case filled.Len() >= [...]int{256 << 10, 64 << 10, 24 << 10}[trial.Slot(time.Now())] || s.loop.now()-c.last >= commitWithin:
 		if c.needed = filled.Mark(); filled.OnlyWrites() {
 			c.needed = mvcc.Mark{}
 		}

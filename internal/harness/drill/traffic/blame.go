@@ -22,7 +22,7 @@ func (r *Run) blame() {
 		return
 	}
 	const grain = 100
-	kinds := []string{"mark", "sweep", "flush", "compact", "maintain", "commit", "inturn", "grow", "slowsync", "turn", "faults", "generator"}
+	kinds := []string{"mark", "sweep", "flush", "compact", "maintain", "commit", "inturn", "grow", "slowsync", "turn", "faults", "delay", "generator"}
 	during := make([]uint16, r.Elapsed().Microseconds()/grain+1)
 	total, count := map[string]int64{}, map[string]int64{}
 	files, _ := filepath.Glob(trial.Dir + "/*.events")
@@ -73,13 +73,25 @@ func (r *Run) blame() {
 	for i, kind := range kinds {
 		row(kind, func(m uint16) bool { return m&(1<<i) != 0 })
 	}
-	for slot := range 3 {
-		other := func(t timed) bool {
-			at := r.start.Add(time.Duration(t.due) * time.Microsecond)
-			return trial.Slot(at) != slot || at.UnixMilli()%400 < 30
+	// Each slot's median over its turns of their p99s: of all requests, and of gets.
+	for _, of := range [][]timed{all, gets} {
+		turns := map[int64][]int32{}
+		for _, t := range of {
+			if at := r.start.Add(time.Duration(t.due) * time.Microsecond).UnixMilli(); at%250 >= 30 {
+				turns[at/250] = append(turns[at/250], t.took)
+			}
 		}
-		calm := func(m uint16) bool { return m&1 == 0 }
-		fmt.Printf("@slot%d %s get %s\n", slot, describe(slices.DeleteFunc(slices.Clone(all), other), calm), describe(slices.DeleteFunc(slices.Clone(gets), other), calm))
+		var p99s [3][]int32
+		for turn, took := range turns {
+			slot := trial.Slot(time.UnixMilli(turn * 250))
+			p99s[slot] = append(p99s[slot], took[len(took)*99/100])
+		}
+		fmt.Print("@slots")
+		for _, each := range p99s {
+			slices.Sort(each)
+			fmt.Printf(" %.2f", float64(each[len(each)/2])/1e3)
+		}
+		fmt.Println()
 	}
 	row("no-brief", func(m uint16) bool { return m&0b1011_1110_0001 == 0 })
 	row("none", func(m uint16) bool { return m == 0 })
