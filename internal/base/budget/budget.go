@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 )
 
 const (
@@ -41,8 +40,6 @@ const (
 	// longestPause is how soon paused work notices that the level or its debt has risen.
 	longestPause = 10 * time.Millisecond
 )
-
-var calm, hasty = trial.On("calm"), trial.On("hasty")
 
 // Config describes the machine.
 type Config struct {
@@ -158,9 +155,6 @@ func (b *Budget) deepestDebt() (debt float64) {
 // floor returns the cores that a class may use whatever requests are seeing.
 func (b *Budget) floor(c Class) float64 {
 	debt := min(b.classes[c].debt, 1)
-	if calm && (c == Flush || c == Compaction) {
-		return (0.06 + debt*debt/2) * b.Cores
-	}
 	return (terms[c].floor + debt*debt/2) * b.Cores
 }
 
@@ -213,9 +207,6 @@ func (b *Budget) pause(c Class) (pause time.Duration) {
 				spare = max(spare, b.classes[other].claims-b.updated)
 			}
 		}
-		if calm && (c == Flush || c == Compaction) && b.level.weight() == 1 {
-			spare = time.Hour
-		}
 		if pause = min(spare, own.floor.due(b.floor(c))); pause > 0 {
 			own.claims = b.updated + claimTime
 		}
@@ -229,7 +220,7 @@ func (b *Budget) pause(c Class) (pause time.Duration) {
 // unhurried reports whether a class keeps to its floor, though there may be time to spare. Nobody gains by an early flush, and one
 // that takes a whole core makes requests late before the level has fallen. journal/waits-in-the-engine.md has the figures.
 func (b *Budget) unhurried(c Class) bool {
-	return !hasty && c == Flush && b.classes[c].debt < unhurriedDebt && b.level.weight() == 1
+	return c == Flush && b.classes[c].debt < unhurriedDebt && b.level.weight() == 1
 }
 
 // Report is a budget's state.

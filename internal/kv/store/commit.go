@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"sync"
 	"time"
 
@@ -42,7 +41,6 @@ func (l *loop) commit() {
 
 // commit does so for one stripe.
 func (s *stripe) commit() {
-	defer trial.Since("inturn", time.Now(), 300*time.Microsecond)
 	c := &s.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -84,7 +82,7 @@ func (s *stripe) commitSoon() {
 	case filled.Empty():
 	case int64(filled.Len()) >= s.sizes.turn/4:
 		s.commit() // so that the next turn sees whether large entries have flooded the engine
-	case filled.Len() >= [...]int{256 << 10, 64 << 10, 24 << 10}[trial.Slot(time.Now())] || s.loop.now()-c.last >= commitWithin:
+	case filled.Len() >= s.loop.commitBytes() || s.loop.now()-c.last >= commitWithin:
 		if c.needed = filled.Mark(); filled.OnlyWrites() {
 			c.needed = mvcc.Mark{}
 		}
@@ -114,10 +112,5 @@ func (s *stripe) commitHanded() {
 	c := &s.committer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer trial.Since("commit", time.Now(), 300*time.Microsecond)
-	c.batch.Sliced = sliced
 	s.commitInOrder(c.batch)
-	c.batch.Sliced = false
 }
-
-var sliced = trial.On("slice")

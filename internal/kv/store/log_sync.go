@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"slices"
 	"time"
 
@@ -76,7 +75,6 @@ func (l *loop) beginSync() {
 
 func (l *loop) syncInTask() {
 	began := l.rt.Mono()
-	defer trial.Since("grow", time.Now(), 0)
 	sequence, err := l.log.Sync()
 	took := l.rt.Mono() - began
 	if l.fail(err); err == nil {
@@ -97,7 +95,6 @@ func (l *loop) releaseSynced() {
 	} else if write != nil {
 		sequence, err := l.log.EndSync()
 		if l.fail(err); err == nil {
-			trial.Since("slowsync", time.Now().Add(-took), 2*time.Millisecond)
 			l.endSync(sequence, took)
 		}
 	}

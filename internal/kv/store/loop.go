@@ -1,7 +1,6 @@
 package store
 
 import (
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -113,14 +112,12 @@ func (l *loop) now() time.Duration { return l.leases.Now() }
 // serve runs turns until the store closes or fails.
 func (l *loop) serve() {
 	var m mail
-	trial.Start()
 	l.renewDirectory()
 	l.setInboxes(true, false)
 	l.runner.Run(l.ctx, func(late time.Duration) time.Duration {
 		if l.ctx.Err() != nil {
 			return sched.Forever
 		}
-		defer trial.Since("turn", time.Now(), 1500*time.Microsecond)
 		l.takeMail(&m)
 		l.noteBacklog(&m)
 		l.turn(&m)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"slices"
 	"time"
 
@@ -104,7 +103,6 @@ func (s *Store) maintain(w *maintenanceWorker) {
 				continue
 			}
 			step.Pace(work)
-			trial.Note("maintain", time.Now(), time.Millisecond)
 			if err := step.Run(s.sizes.maintenanceBudget); err != nil {
 				s.fail(err)
 				return

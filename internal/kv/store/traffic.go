@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/kv/replica"
 )
 
@@ -47,9 +46,6 @@ func (t *traffic) noteEntries(p *pb.Packet) {
 // noteDelay ends a turn. delay is the time since the oldest of its work was ready, unless clients waited longer to be read.
 func (l *loop) noteDelay(delay time.Duration) {
 	delay = max(delay, l.runner.Backlog())
-	if delay%128 == 0 {
-		trial.Note("delay", time.Now(), time.Duration(l.pressure.delay.Load()))
-	}
 	l.timings.loopDelay.Observe(delay.Seconds())
 	l.pressure.delay.Add((int64(delay) - l.pressure.delay.Load()) / 16)
 	for _, s := range l.working {

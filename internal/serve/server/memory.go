@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/kernel"
 	"github.com/ebbkv/ebb/internal/base/sched"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"github.com/ebbkv/ebb/internal/kv/store"
 )
 
@@ -58,17 +56,6 @@ func limitHeap(limit int64) {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400)
-	}
-	if trial.On("roomy") || trial.On("huge") {
-		debug.SetGCPercent(-1)
-	}
-	if trial.On("huge") {
-		all := make([]byte, limit*9/10)
-		_ = unix.Madvise(all, unix.MADV_HUGEPAGE)
-		for i := 0; i < len(all); i += 4096 {
-			all[i] = 1
-		}
-		runtime.GC()
 	}
 }
 

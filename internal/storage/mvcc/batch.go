@@ -3,7 +3,6 @@ package mvcc
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,7 +20,6 @@ type Batch struct {
 	review    review
 	commits   atomic.Uint64
 	scratch   []byte
-	Sliced    bool
 	poster    *poster // made when it is first needed
 	committed int64   // bytes
 	err       error   // reported by Commit
@@ -143,20 +141,6 @@ func (b *Batch) commit(unless func() bool) error {
 			}
 			b.engine.postings.follow(b)
 			size = uint64(b.batch.Len())
-			if b.Sliced && b.OnlyWrites() { // which is not safe in a crash
-				piece := b.engine.db.NewBatch()
-				for r := b.batch.Reader(); len(r) > 0; {
-					kind, key, value, _, _ := r.Next()
-					_ = piece.AddInternalKey(&pebble.InternalKey{UserKey: key, Trailer: pebble.MakeInternalKeyTrailer(0, kind)}, value, nil)
-					if piece.Count() == 64 || len(r) == 0 {
-						b.check(piece.Commit(pebble.NoSync))
-						piece.Reset()
-						runtime.Gosched()
-					}
-				}
-				_ = piece.Close()
-				b.batch.Reset()
-			}
 			return b.err
 		})
 		b.committed += int64(size)

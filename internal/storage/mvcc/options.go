@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"log/slog"
 	"math"
 	"runtime"
@@ -89,9 +88,6 @@ func (o Options) withDefaults() Options {
 func (o Options) pebble(files vfs.FS, u *upkeep) *pebble.Options {
 	// Large memtables make a level 0 that holds more for its depth, but the smallest nodes have no room for them.
 	memtable := min(max(o.Memory/8, o.Memory/4-8<<20), 64<<20)
-	if trial.On("mem16") {
-		memtable = 16 << 20
-	}
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(o.Memory>>25), 4))
 	p := &pebble.Options{
 		FS:                          bufferedFS{files, u},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -83,12 +82,9 @@ func newUpkeep(o Options) *upkeep {
 // listener's functions run under Pebble's lock, so they cannot read its metrics themselves.
 func (u *upkeep) listener() *pebble.EventListener {
 	return &pebble.EventListener{
-		FlushBegin: func(pebble.FlushInfo) { u.flushBegins() },
-		FlushEnd:   u.flushEnds,
-		CompactionEnd: func(i pebble.CompactionInfo) {
-			trial.Since("compact", time.Now().Add(-i.Duration), 0)
-			u.compactionEnds(i)
-		},
+		FlushBegin:         func(pebble.FlushInfo) { u.flushBegins() },
+		FlushEnd:           u.flushEnds,
+		CompactionEnd:      u.compactionEnds,
 		BlobFileRewriteEnd: u.rewriteEnds,
 		BlobFileDeleted:    func(pebble.BlobFileDeleteInfo) { u.notify() },
 		TableIngested:      func(pebble.TableIngestInfo) { u.notify() },
@@ -108,7 +104,6 @@ func (u *upkeep) flushBegins() {
 }
 
 func (u *upkeep) flushEnds(info pebble.FlushInfo) {
-	trial.Since("flush", time.Now().Add(-info.Duration), 0)
 	if u.failedFlushes.note(info.Err); !outOfSpace(info.Err) {
 		u.stored.Store(u.flushBegan.Load())
 	}

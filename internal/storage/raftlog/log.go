@@ -20,7 +20,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"sync"
 	"sync/atomic"
 
@@ -82,12 +81,6 @@ func Open(opts Options) (*Log, error) {
 	l.writer.folder = dir
 	if err := l.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the Raft log in %s: %w", opts.Dir, err), dir.close())
-	}
-	for i := 0; i < 16 && trial.On("fill") && opts.SegmentBytes == 16<<20; i++ {
-		s, name := &segment{}, fmt.Sprint(i, spareSuffix)
-		s.file, _ = opts.FS.OpenReadWrite(dir.path(name), vfs.WriteCategoryUnspecified)
-		_, _, _ = s.fill(18<<20), s.file.Sync(), s.file.Close()
-		dir.spares = append(dir.spares, name)
 	}
 	l.writer.durable, l.writer.writing.start, l.writer.sealed.start = l.end(), l.end(), l.end()
 	return l, nil

@@ -3,10 +3,8 @@ package traffic
 import (
 	"context"
 	"errors"
-	"github.com/ebbkv/ebb/internal/base/trial"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,9 +64,8 @@ type lane struct {
 	idle    chan job // received from only by senders with nothing to do
 	senders atomic.Int64
 
-	mu    sync.Mutex
-	log   latency.Log
-	timed []timed
+	mu  sync.Mutex
+	log latency.Log
 }
 
 type job struct {
@@ -94,7 +91,7 @@ func Start(ctx context.Context, server Server, data *dataset.Set, load Load, pha
 	r.load.Rate *= r.chooser.Share()
 	r.SetPhase(phase)
 	for range min(runtime.GOMAXPROCS(0), int(r.load.Rate/laneRate)+1) {
-		r.lanes = append(r.lanes, &lane{idle: make(chan job), timed: slices.Repeat([]timed{{due: 1}}, 2<<20)[:0]})
+		r.lanes = append(r.lanes, &lane{idle: make(chan job)})
 	}
 	for n := range r.lanes {
 		r.tasks.Go(func() { r.pace(ctx, n) })
@@ -115,7 +112,6 @@ func (r *Run) Elapsed() time.Duration { return time.Since(r.start) }
 func (r *Run) Stop() *latency.Log {
 	r.stopAt.CompareAndSwap(0, int64(r.Elapsed()))
 	r.tasks.Wait()
-	r.blame()
 	var log latency.Log
 	for _, l := range r.lanes {
 		log.Add(&l.log)
@@ -225,9 +221,6 @@ func (r *Run) finish(l *lane, j job, err error) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.log.Record(j.phase, now, sample)
-	if trial.Dir != "" {
-		l.timed = append(l.timed, timed{int32(j.due / 1e3), int32(sample.Took / 1e3), int32(j.late / 1e3), !sample.Write && !sample.List && !sample.Transfer && !sample.Create})
-	}
 	if err == nil && r.stopAt.Load() == 0 {
 		l.log.Phase(*r.phase.Load()).Ended++
 	}
