@@ -59,6 +59,14 @@ A quarter is quickest, and costs these writers no more, since they spend less ti
 
 So it always commits, but a writer of twice the speed makes it take eight times the first reading, as the simulator also shows. A short trial round before the first reading could learn the speed, and is the next thing to try. The model leaves out the floors.
 
+## Beside a writer that saturates the nodes it is still slow
+
+With 4.5 million rows, and callers that want 100,000 puts a second straight after the rewind, **the undo had not committed after 150 s,** in one run. No put failed.
+They made about 33,000 a second for 105 s, and then fell steadily to 13,000. That curve fits a first round of about 65 s, which had no limit, and a second that was still reading its 2.3 million writes. The log was not kept.
+
+The likely cause is that saturating traffic leaves the reading only its least share of the cores, and the limit comes too late to change that. The model says that it commits in the end, which was not seen.
+Two designs are left to try: the trial round above, and a limit in the first round while the ranges' nodes say that they are busy.
+
 ## Wrong guesses
 
 - The ceiling was first corrected from its own last value. But rates come two askings after the ceiling that they follow, and it swung to under half of what was right. It is now worked out from the rates alone.

@@ -8,6 +8,8 @@
 
 **Fix.** The ranges count the writes to the job's keys, and hold them to half of the reading's speed. The fence follows only when the rest fits in a short stall. [Slowing the writers](../slowing-writers.md) has the rule, the figures and the failed attempts.
 
+**What remains.** Beside a writer that saturates the nodes, an undo of 4.5 million rows had still not committed after 150 s, since its first round has no limit.
+
 **Cost.** Those writers are slowed until the job commits. In the benchmark they made about a fifth fewer puts for 18 s, and their p99 rose from 13 ms to 145. A sender that keeps up its rate without waiting for answers will see calls time out. The limit needs cluster version 7.
 
 **Tests.** `TestRewindCatchesUpWithAWriterThatIsFaster` and its neighbours in the simulator, `TestTheLimitOnWriters`, and `TestLargeUndoCommitsUnderHeavyWrites` with `-tags long`.
