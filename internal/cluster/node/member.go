@@ -28,7 +28,7 @@ import (
 	"github.com/ebbkv/ebb/internal/kv/store"
 	"github.com/ebbkv/ebb/internal/kv/txn"
 	"github.com/ebbkv/ebb/internal/replication/lease"
-	"github.com/ebbkv/ebb/internal/storage/spill"
+	"github.com/ebbkv/ebb/internal/storage/scratch"
 )
 
 // rangeIDBlock is how many range ids a node reserves at once. It is small to keep ids short.
@@ -146,7 +146,7 @@ func (n *Node) open(id *pb.Identity, known *pb.Known) error {
 	m.router.SetTimekeepers(m.rounds)
 	m.jobs = rewind.New(rewind.Config{
 		Runtime: m.rt, Router: m.router, FixRouter: m.router, Meta: m.records, Clock: n.clock, Node: m.id, Logger: m.log, Policy: m.policy, Memory: cfg.planMemory(),
-		Disk:      &spill.Folder{FS: cfg.FS, Dir: n.folder.dir},
+		Disk:      &scratch.Folder{FS: cfg.FS, Dir: n.folder.dir},
 		Simulated: cfg.Simulated, LifeSized: cfg.LifeSized, ThinSlices: cfg.ThinSlices, Order: m.rounds, Erasures: func() keys.Erasures { return m.store.Erasures() },
 		Nodes: m.router.Directory().NodeCount, MayLackErasures: func() bool { return m.store.MayLackErasures() }, Backups: func() fix.Backups { return m.backups },
 		Places: jobPlaces{m},

@@ -147,7 +147,7 @@ func (s *store) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 	s.mu.Lock()
 	v := s.view(slices.Concat(req.GetPage().GetSpans(), req.GetStage().GetSpans())[0].Start)
 	if stage := req.GetStage(); stage != nil {
-		v.Staged = append(slices.Clip(v.Staged), stage)
+		v.Staged = append(slices.Clip(v.Staged), s.batch.Hold(stage))
 		s.logBytes.Add(int64(stage.SizeVT()))
 		s.mu.Unlock()
 		return &pb.Response{}, nil

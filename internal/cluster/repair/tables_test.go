@@ -12,17 +12,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/scratch"
 	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // disk can be full, and its files fail once they have been read or written so many times.
 type disk struct {
-	spill.Folder
+	scratch.Folder
 	full  bool
 	calls atomic.Int64
 }
 
-func newDisk() *disk { return &disk{Folder: spill.Folder{FS: vfs.NewMem()}} }
+func newDisk() *disk { return &disk{Folder: scratch.Folder{FS: vfs.NewMem()}} }
 
 func (d *disk) HasRoom(int64) bool { return !d.full }
 

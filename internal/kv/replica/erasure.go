@@ -120,12 +120,12 @@ func (er *Eraser) HoldsValuesOf(set []*pb.Span) bool {
 // A split copies whole pieces, so those may be another range's keys. It reports whether there were any.
 func (er *Eraser) DropStagedValues(set []*pb.Span) (dropped bool) {
 	erased := func(v *pb.Replayed) bool { return keys.Has(set, v.Key) }
-	for i, piece := range er.r.staged {
-		if slices.ContainsFunc(piece.Exceptions.GetValues(), erased) {
-			piece = piece.CloneVT()
+	for i, held := range er.r.staged {
+		if slices.ContainsFunc(held.Exceptions.GetValues(), erased) {
+			piece := held.Whole().CloneVT()
 			piece.Exceptions.Values = slices.DeleteFunc(piece.Exceptions.Values, erased)
 			er.r.staged = slices.Clone(er.r.staged)
-			er.r.staged[i] = piece
+			er.r.staged[i] = er.r.env.Batch.Hold(piece)
 			er.r.records().set(keyOfStaged(piece), piece)
 			dropped = true
 		}

@@ -93,7 +93,7 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.dividingWith != nil {
+	if s.staged.hold(env.Batch); s.dividingWith != nil {
 		env.divisions.add(&division{left: s.desc, right: s.dividingWith, stored: true})
 	}
 	changes, err := s.openChangeIndex(index)
@@ -153,6 +153,7 @@ func (r *Replica) Restore(records []mvcc.Record) (err error) {
 	r.LastCopy, r.Eraser.seen = false, nil
 	records, record := cutChangeIndexRecord(records)
 	if r.state, err = decodeState(records); err == nil {
+		r.staged.hold(r.env.Batch)
 		var index changes
 		index, err = r.openChangeIndex(record)
 		r.Changes.reset(index)

@@ -34,7 +34,7 @@ func (r *Replica) stage(q *Request, s *pb.Stage) (answered bool) {
 	} else if r.markers.owns(s) { // a late copy
 		return q.reply(&pb.Response{})
 	}
-	if slices.ContainsFunc(r.staged, func(other *pb.Stage) bool { return clash(s, other) }) ||
+	if slices.ContainsFunc(r.staged, func(other mvcc.HeldPiece) bool { return sameNumber(s, other.Stage) && clash(s, other.Whole()) }) ||
 		slices.ContainsFunc(r.lead.inflight, func(p proposal) bool { return clash(s, p.command.Stage) }) {
 		return q.fail(pb.Errorf(pb.Code_CONFLICT, "range %d has another piece of the rewind's plan under that number, so its coordinator has been reverted", r.desc.Id))
 	}
@@ -99,8 +99,8 @@ func stagedBy(id *pb.LockID) func(*pb.Stage) bool {
 
 // abandons reports whether a resolve leaves pieces here of no use: their attempt has aborted, or has spared the range.
 func (s *state) abandons(res *pb.Resolve) bool {
-	i := slices.IndexFunc(s.staged, stagedBy(res.Id))
-	return i >= 0 && (res.Outcome.GetAt() == 0 || s.lockTable().Find(res.Id) == nil && !s.markers.owns(s.staged[i]))
+	i := s.staged.index(stagedBy(res.Id))
+	return i >= 0 && (res.Outcome.GetAt() == 0 || s.lockTable().Find(res.Id) == nil && !s.markers.owns(s.staged[i].Stage))
 }
 
 // expireStaged drops the pieces that no fence can claim any more.

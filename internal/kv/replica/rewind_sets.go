@@ -6,6 +6,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
+	"github.com/ebbkv/ebb/internal/storage/mvcc"
 )
 
 // markerSet is a range's unsettled rewinds, oldest first. Readers off the loop share the slice, so each change makes a new one.
@@ -62,7 +63,7 @@ func (s *markerSet) addPart(w recordWriter, m *pb.Marker) {
 }
 
 // stagedSet is the pieces of rewinds' exceptions. Readers share it as they do the markers.
-type stagedSet []*pb.Stage
+type stagedSet []mvcc.HeldPiece
 
 func keyOfStaged(s *pb.Stage) string {
 	return keyOf(keyOf(stagedKey, s.Job, s.Attempt), s.Exceptions.GetSequence(), 0)
@@ -70,29 +71,44 @@ func keyOfStaged(s *pb.Stage) string {
 
 // add ignores a piece that the set already has.
 func (s *stagedSet) add(w recordWriter, piece *pb.Stage) {
-	key := keyOfStaged(piece)
-	if !slices.ContainsFunc(*s, func(other *pb.Stage) bool { return keyOfStaged(other) == key }) {
-		*s = append(slices.Clip(*s), piece)
-		w.set(key, piece)
+	if s.index(func(other *pb.Stage) bool { return sameNumber(piece, other) }) < 0 {
+		w.set(keyOfStaged(piece), piece)
+		*s = append(slices.Clip(*s), w.batch.Hold(piece))
+	}
+}
+
+func sameNumber(a, b *pb.Stage) bool {
+	return a.Job == b.GetJob() && a.Attempt == b.GetAttempt() && a.Exceptions.GetSequence() == b.GetExceptions().GetSequence()
+}
+
+// index returns that of the first piece that is chosen, or -1. chosen may not be shown its exceptions.
+func (s *stagedSet) index(chosen func(*pb.Stage) bool) int {
+	return slices.IndexFunc(*s, func(piece mvcc.HeldPiece) bool { return chosen(piece.Stage) })
+}
+
+// hold follows loading, and lets go of the pieces that the node has no memory for.
+func (s *stagedSet) hold(b *mvcc.Batch) {
+	for i, piece := range *s {
+		(*s)[i] = b.Hold(piece.Stage)
 	}
 }
 
 func (s *stagedSet) drop(w recordWriter, chosen func(*pb.Stage) bool) {
-	if !slices.ContainsFunc(*s, chosen) {
+	if s.index(chosen) < 0 {
 		return
 	}
-	*s = slices.DeleteFunc(slices.Clone(*s), func(piece *pb.Stage) bool {
-		if !chosen(piece) {
+	*s = slices.DeleteFunc(slices.Clone(*s), func(piece mvcc.HeldPiece) bool {
+		if !chosen(piece.Stage) {
 			return false
 		}
-		w.delete(keyOfStaged(piece))
+		w.delete(keyOfStaged(piece.Stage))
 		return true
 	})
 }
 
 func (s *stagedSet) load(value []byte) error {
 	piece := &pb.Stage{}
-	*s = append(*s, piece)
+	*s = append(*s, mvcc.HeldPiece{Stage: piece})
 	return pb.DecodeStored(piece, value)
 }
 
@@ -100,7 +116,8 @@ func (s *stagedSet) load(value []byte) error {
 func (s *stagedSet) split(right *stagedSet, toLeft, toRight recordWriter) {
 	pieces := *s
 	s.drop(toLeft, func(*pb.Stage) bool { return true })
-	for _, piece := range pieces {
+	for _, held := range pieces {
+		piece := held.Whole()
 		if keys.Meet(piece.Spans, []*pb.Span{toLeft.desc.Span}) {
 			s.add(toLeft, piece)
 		}

@@ -203,17 +203,32 @@ func (c *Chain) Rewind(at, to int64, r *pb.Rule, exceptions Exceptions) bool {
 
 // Exceptions are the pieces that a range has of one rewind's plan, the latest first. They are searched
 // where they lie, so that committing the rewind costs nothing for each.
-type Exceptions []*pb.Exceptions
+type Exceptions []Told
+
+// Told is a piece. If Shelved is set, that has its Transactions and Times.
+type Told struct {
+	*pb.Exceptions
+	Shelved *Shelved
+}
 
 // ExceptionsOf puts pieces in order.
-func ExceptionsOf(pieces []*pb.Exceptions) Exceptions {
-	return slices.SortedFunc(slices.Values(pieces), func(a, b *pb.Exceptions) int { return cmp.Compare(b.GetSequence(), a.GetSequence()) })
+func ExceptionsOf(pieces []*pb.Exceptions) (e Exceptions) {
+	for _, piece := range pieces {
+		e = append(e, Told{Exceptions: piece})
+	}
+	return e.InOrder()
+}
+
+// InOrder sorts the pieces.
+func (e Exceptions) InOrder() Exceptions {
+	slices.SortFunc(e, func(a, b Told) int { return cmp.Compare(b.GetSequence(), a.GetSequence()) })
+	return e
 }
 
 // Has reports whether a transaction is an exception.
 func (e Exceptions) Has(x Exception) bool {
 	for _, piece := range e {
-		if has := x.in(piece.GetTransactions(), piece.GetTimes()); has || x.in(piece.GetWithdrawn(), piece.GetWithdrawnTimes()) {
+		if has := x.in(piece.GetTransactions(), piece.GetTimes()) || piece.Shelved.has(x); has || x.in(piece.GetWithdrawn(), piece.GetWithdrawnTimes()) {
 			return has
 		}
 	}

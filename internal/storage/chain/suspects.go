@@ -20,7 +20,7 @@ func (e Exceptions) Narrow(r *pb.Rule, to, at int64) *pb.Rule {
 	}
 	var times []byte
 	for _, piece := range e {
-		if len(piece.Times) < len(piece.Transactions)/2 || len(times)+len(piece.Times) > 4*mostSuspects {
+		if piece.Shelved != nil || len(piece.Times) < len(piece.Transactions)/2 || len(times)+len(piece.Times) > 4*mostSuspects {
 			return r
 		}
 		times = append(times, piece.Times...)

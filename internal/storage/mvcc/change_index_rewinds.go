@@ -37,11 +37,11 @@ const (
 func (x *ChangeIndex) LastRewound(at int64) { x.forgotten = at }
 
 // NoteRewind is told of every rewind of format 2 as it commits, and of the pieces that the range then has.
-func (x *ChangeIndex) NoteRewind(m *pb.Marker, staged []*pb.Stage) {
+func (x *ChangeIndex) NoteRewind(m *pb.Marker, staged []HeldPiece) {
 	r := indexedRewind{marker: m, exceptions: (&View{Staged: staged}).exceptions(m), bytes: m.SizeVT()}
 	r.rule = r.exceptions.WithIDs(m.Rule)
 	for _, piece := range r.exceptions {
-		r.bytes += piece.SizeVT()
+		r.bytes += piece.SizeVT() + piece.Shelved.Bytes()
 	}
 	// Rewinds of different keys may commit out of order.
 	i := len(x.rewinds)

@@ -54,6 +54,7 @@ type Engine struct {
 	ingesting sync.RWMutex
 
 	dead            deadIndex
+	pieces          *pieceRoom
 	postings        Postings
 	sharedIterators sharedIterators
 	commits         atomic.Uint64 // batches and ingestions, each counted once it is visible
@@ -64,7 +65,7 @@ type Engine struct {
 // Open opens the engine in a folder, creating it if need be.
 func Open(o Options) (*Engine, error) {
 	o = o.withDefaults()
-	e := &Engine{options: o, upkeep: newUpkeep(o), yield: o.Budget.Yield}
+	e := &Engine{options: o, upkeep: newUpkeep(o), pieces: newPieceRoom(o), yield: o.Budget.Yield}
 	err := rewriteManifests(o.FS, o.Dir)
 	if err == nil {
 		e.files, err = openMarking(o.FS, o.Dir)

@@ -19,7 +19,7 @@ type View struct {
 	// Markers are the unsettled rewinds, oldest first and clipped to Span. They are not modified.
 	Markers []*pb.Marker
 	// Staged has the markers' exceptions, and perhaps others. It is not modified.
-	Staged []*pb.Stage
+	Staged []HeldPiece
 	// Fixes are those that have staged versions in Span, committed or not. They are not modified.
 	Fixes []*pb.StagedFix
 	// Threshold is the earliest timestamp at which every key can be read. The keys in Pinned have lower ones.

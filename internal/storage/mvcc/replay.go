@@ -91,13 +91,13 @@ func (h *History) exceptions(i int) chain.Exceptions {
 
 // exceptions never returns nil.
 func (v *View) exceptions(m *pb.Marker) chain.Exceptions {
-	var pieces []*pb.Exceptions
+	pieces := chain.Exceptions{}
 	for _, s := range v.Staged {
 		if s.Job == m.Job && s.Attempt == m.Attempt {
-			pieces = append(pieces, s.Exceptions)
+			pieces = append(pieces, chain.Told{Exceptions: s.Exceptions, Shelved: s.Shelved})
 		}
 	}
-	return append(chain.Exceptions{}, chain.ExceptionsOf(pieces)...)
+	return pieces.InOrder()
 }
 
 // Chain returns the key's chain as of upTo, from a floor at or below after. The caller may change it. It

@@ -96,7 +96,7 @@ func TestRewindsOfManyKeysUnderOverlappingSpanDeletesCostTheirSum(t *testing.T) 
 	const length = 100_000
 	f := trims(t, length)
 	list := keys.PackList(length/3+1, func(i int) []byte { return item(3 * i) })
-	f.view.Staged = []*pb.Stage{{Job: 2, Exceptions: &pb.Exceptions{Keys: list}}}
+	f.view.Staged = []HeldPiece{{Stage: &pb.Stage{Job: 2, Exceptions: &pb.Exceptions{Keys: list}}}}
 	f.view.Markers = []*pb.Marker{
 		{Spans: everyNth(2, length), At: 5000, To: 5, Job: 1, Rule: &pb.Rule{}},
 		{Spans: everything, At: 6000, To: 5, Job: 2, Rule: &pb.Rule{Listed: true}},

@@ -21,7 +21,7 @@ import (
 	"github.com/ebbkv/ebb/internal/storage/chain"
 	"github.com/ebbkv/ebb/internal/storage/mvcc"
 	"github.com/ebbkv/ebb/internal/storage/query"
-	"github.com/ebbkv/ebb/internal/storage/spill"
+	"github.com/ebbkv/ebb/internal/storage/scratch"
 )
 
 // ledger is a world whose transactions have adds and span deletes, and whose rewinds go through the planner.
@@ -88,7 +88,7 @@ func newLedger(t *testing.T, seed uint64, seen map[string]int) *ledger {
 		l.names = append(l.names, string(rune('a'+i)))
 		l.keys = append(l.keys, []byte(l.names[i]))
 	}
-	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Disk: &spill.Folder{FS: vfs.NewMem()}, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
+	l.eager, l.env = eager.New(l.names), &repair.Env{Runtime: oneTask{sched.Real}, Router: l, Memory: 1 << 30, Disk: &scratch.Folder{FS: vfs.NewMem()}, Limits: pick(l.world, repair.NodeLimits, repair.SmallLimits)}
 	if l.env.Records = l; l.IntN(6) > 0 {
 		l.env.Policy = func() *pb.Policy { return &pb.Policy{Settings: &pb.Settings{Version: uint32(pb.GateNewest)}} }
 	}
@@ -313,7 +313,7 @@ func (l *ledger) Do(_ context.Context, req *pb.Request) (*pb.Response, error) {
 	}
 	if s := req.GetStage(); s != nil {
 		for _, n := range l.nodes {
-			n.replicas[i].staged = append(slices.Clip(n.replicas[i].staged), s.CloneVT())
+			n.replicas[i].staged = append(slices.Clip(n.replicas[i].staged), n.engine.NewBatch().Hold(s.CloneVT()))
 		}
 		l.seen["a long chain's value"] += len(s.Exceptions.Values)
 		return &pb.Response{}, nil

@@ -65,7 +65,7 @@ type replica struct {
 	id         uint64
 	span       *pb.Span
 	markers    []*pb.Marker
-	staged     []*pb.Stage
+	staged     []mvcc.HeldPiece
 	fixes      []*pb.StagedFix
 	rewound    int64
 	collected  int64

@@ -2,7 +2,6 @@ package spill
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -25,7 +24,7 @@ type flaky struct {
 }
 
 func (f *flaky) Create() (_ File, err error) {
-	f.File, err = (&Folder{FS: vfs.NewMem()}).Create()
+	f.File, err = vfs.NewMem().Create("file", vfs.WriteCategoryUnspecified)
 	return f, err
 }
 
@@ -56,7 +55,7 @@ func tinyStore(t *testing.T, disk Disk, memory int64) *Store {
 
 // Several tasks share a store, and each reuses the room that the others free.
 func TestListsActAsSlices(t *testing.T) {
-	s := tinyStore(t, &Folder{FS: vfs.Default, Dir: t.TempDir()}, 2000)
+	s := tinyStore(t, new(flaky), 2000)
 	var tasks sync.WaitGroup
 	for seed := range uint64(4) {
 		tasks.Go(func() {
@@ -98,16 +97,14 @@ func TestListsActAsSlices(t *testing.T) {
 
 func TestAListTakesLittleMemoryHoweverLongItIs(t *testing.T) {
 	const n, memory = 1 << 20, 1 << 20
-	dir := t.TempDir()
-	s := New(Config{Disk: &Folder{FS: vfs.Default, Dir: dir}, MemoryBytes: memory, CacheBytes: 64 << 10})
+	s := New(Config{Disk: new(flaky), MemoryBytes: memory, CacheBytes: 64 << 10})
 	defer s.Close()
 	l := Make[item](s, 0)
 	for i := range uint64(n) {
 		l.Push(item{a: i})
 	}
-	names, err := vfs.Default.List(dir)
-	if got := l.Get(n / 2); got.a != n/2 || s.Bytes() > memory*5/4 || len(names) > 0 || errors.Join(err, s.Err()) != nil {
-		t.Errorf("it has %v in %d bytes and the files %v: %v", got, s.Bytes(), names, errors.Join(err, s.Err()))
+	if got := l.Get(n / 2); got.a != n/2 || s.Bytes() > memory*5/4 || s.Err() != nil {
+		t.Errorf("it has %v in %d bytes: %v", got, s.Bytes(), s.Err())
 	}
 }
 
