@@ -10,6 +10,7 @@ import (
 	"github.com/ebbkv/ebb/internal/base/keys"
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/storage/chain"
+	"github.com/ebbkv/ebb/internal/storage/spill"
 )
 
 // ledger is what the plan knows of one key: its value as far as that is certain, and the writes above that.
@@ -19,9 +20,11 @@ type ledger struct {
 	key  []byte
 	base chain.Value
 	// fold, if set, lies between them.
-	fold  *folded
-	steps []step
-	long  bool
+	fold *folded
+	// Of very many steps all but the last few are in earlier. An index counts those first.
+	earlier *spill.List[step]
+	steps   []step
+	long    bool
 	// put says that it has a write that is no add, or an add that is held or tied.
 	put bool
 	// gone says that one of its writes is surely switched off.
@@ -60,6 +63,9 @@ type step struct {
 type ledgers struct {
 	byKey map[string]*ledger
 	kept  []*ledger
+	filed filed
+	// A ledger has at most mostSteps in memory between two pages. It is 0 until the first has come.
+	mostSteps int
 	// long is sorted unless unsorted is set. Readings share it, so it is then replaced.
 	long     []*ledger
 	unsorted bool
@@ -91,11 +97,15 @@ func (ls *ledgers) open(in *chain.Head) *ledger {
 func (ls *ledgers) close(l *ledger) {
 	if l == &ls.scratch {
 		kept := ls.byKey[string(l.key)]
-		switch {
+		switch ls.filed.drop(l.key); {
 		case kept != nil:
+			kept.forgetEarlier()
 			ls.bytes -= int64(cap(kept.steps) * stepBytes)
 		case l.long || l.fold != nil || l.numeric && (l.gone || len(l.steps) > 0):
-			if ls.byKey == nil {
+			if !l.long && l.fold == nil && !l.fragile() {
+				ls.filed.add(l)
+				return
+			} else if ls.byKey == nil {
 				ls.byKey = map[string]*ledger{}
 			}
 			kept = &ledger{key: bytes.Clone(l.key)}
@@ -111,9 +121,37 @@ func (ls *ledgers) close(l *ledger) {
 		*kept, l = *l, kept
 		l.steps = slices.Clone(l.steps)
 	}
+	if n := len(l.steps) - 1; n >= ls.mostSteps {
+		if l.earlier == nil {
+			l.earlier = new(spill.Make[step](ls.filed.steps.Store(), 0))
+		}
+		l.earlier.Append(l.steps[:n])
+		l.steps = slices.Clone(l.steps[n:])
+	}
 	if ls.bytes += int64(cap(l.steps) * stepBytes); l.fold != nil && !l.fold.spoiled && (l.put || l.fragile()) {
 		l.fold.spoiled, ls.spoiled = true, append(ls.spoiled, l)
 	}
+}
+
+func (l *ledger) forgetEarlier() {
+	if l.earlier != nil {
+		l.earlier.Free()
+	}
+}
+
+// length counts the steps.
+func (l *ledger) length() int {
+	if l.earlier == nil {
+		return len(l.steps)
+	}
+	return l.earlier.Len() + len(l.steps)
+}
+
+func (l *ledger) step(i int) step {
+	if last := i - (l.length() - len(l.steps)); last >= 0 {
+		return l.steps[last]
+	}
+	return l.earlier.Get(i)
 }
 
 func (ls *ledgers) sortedLong() []*ledger {
@@ -152,11 +190,11 @@ func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 		if w.Role == chain.Returns {
 			from = l.sinceReturning
 		}
-		s.eachEdge(l.steps[from:], func(from uint32, to step) { p.link(from, to.node, p.prefixOf(l)) })
+		s.eachEdge(l, from, l.length(), func(from uint32, to step) { p.link(from, to.node, p.prefixOf(l)) })
 	}
 	if w.Kind == chain.Pass {
 		if w.Role == chain.StaysOn {
-			l.sinceOn = len(l.steps)
+			l.sinceOn = l.length()
 		}
 		return
 	}
@@ -168,15 +206,16 @@ func (p *Plan) follow(l *ledger, w *chain.Write, n uint32, isNew, recent bool) {
 	case w.Role == chain.StaysOn && (w.Kind != chain.Add || len(l.steps) == 0 && l.fold == nil):
 		// Nothing beneath a put that stays can be switched.
 		l.base.Apply(w.Kind, w.At, w.Number, recent)
+		l.forgetEarlier()
 		l.moved, l.steps, l.sinceOn, l.sinceReturning = l.moved || len(l.steps) > 0, l.steps[:0], 0, 0
 		return
 	case w.Role == chain.StaysOn && l.magnitude <= math.MaxInt64 && len(l.steps) > 0 && l.steps[len(l.steps)-1].absorbs(s):
 		return
 	case w.Kind == chain.Add:
 	case w.Role == chain.Returns:
-		l.sinceReturning = len(l.steps)
+		l.sinceReturning = l.length()
 	default:
-		l.sinceOn = len(l.steps)
+		l.sinceOn = l.length()
 	}
 	l.steps = append(l.steps, s)
 }
@@ -190,15 +229,15 @@ func (s *step) absorbs(next step) bool {
 	return ok
 }
 
-// eachEdge gives the edges that come of s building on the steps beneath it. If s is on, they stay as they
+// eachEdge gives the edges that come of s building on a ledger's steps in [first, end). If s is on, they stay as they
 // are. If s is to return, it can do so only if all of them are switched back.
-func (s step) eachEdge(beneath []step, link func(from uint32, to step)) {
+func (s step) eachEdge(l *ledger, first, end int, link func(from uint32, to step)) {
 	if s.role == chain.Returns && s.moved {
 		link(root, s)
 		return
 	}
-	for _, b := range beneath {
-		switch {
+	for i := first; i < end; i++ {
+		switch b := l.step(i); {
 		case !b.role.Open():
 		case s.role == chain.Returns:
 			link(b.node, s)
@@ -227,8 +266,8 @@ func (p *Plan) replay(l *ledger, exceptions bitset, returns bool) (v chain.Value
 	switched = switched || l.gone
 	// Where dependents are discarded, a write that returns was never off.
 	returnsFromOff := p.Rule.GetUndoes() != 0
-	for i := range l.steps {
-		s := &l.steps[i]
+	for i := range l.length() {
+		s := l.step(i)
 		on := s.role.Ends(exceptions.has(s.node)) && (returns || s.role != chain.Returns)
 		switched = switched || on == (s.role == chain.Returns && returnsFromOff)
 		if on && !v.Apply(s.kind, s.at, s.number, s.recent) {

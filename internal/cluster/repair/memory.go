@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -64,7 +65,7 @@ func (e *Env) Charge(bytes int64) (fits bool) {
 func (p *Plan) recharge(ctx context.Context) error {
 	p.mu.Lock()
 	held := p.tables.Bytes() + p.graph.bytes() + p.ledgers.bytes + p.located
-	grown, full := held-p.held, p.full()
+	grown, full := held-p.held, p.full() || p.filed.files.Len() >= math.MaxInt32
 	p.held = held
 	p.mu.Unlock()
 	e, limit := p.env, p.env.Memory

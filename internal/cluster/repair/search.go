@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -74,7 +75,7 @@ func (p *Plan) TakenBack(ctx context.Context, at int64, s *pb.TransactionSearch)
 	if !p.Rule.Selective() {
 		err = p.confirmCuts(ctx, result.Transactions)
 	}
-	return result, err
+	return result, cmp.Or(err, tablesFailed(p))
 }
 
 // takeBack changes a listed transaction to what the rewind makes of it, and reports whether that is any change.

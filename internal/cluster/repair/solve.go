@@ -97,14 +97,14 @@ func (p *Plan) findExceptions() (holding []uint64, _ error) {
 			again = false
 			for _, l := range fragile {
 				_, _, stuck := p.replay(l, p.exceptions, role == chain.Returns)
-				if work += len(l.steps); stuck < 0 {
+				if work += l.length(); stuck < 0 {
 					continue
 				}
 				if again = true; work > maxMarkWork {
 					return nil, pb.Errorf(pb.Code_LIMIT, "too many adds to %s would have no number beneath them: leave that key, or keep the dependents", p.env.nameOf(l.key))
 				}
-				l.marks = append(l.marks, chain.Mark(l.key, l.steps[stuck].at, role))
-				l.steps[stuck].eachEdge(l.steps[:stuck], func(from uint32, to step) {
+				l.marks = append(l.marks, chain.Mark(l.key, l.step(stuck).at, role))
+				l.step(stuck).eachEdge(l, 0, stuck, func(from uint32, to step) {
 					switch e := (edge{to: to.node, next: from, prefix: p.prefixOf(l)}); {
 					case to.role != role:
 					case p.exceptions.has(from):
@@ -130,7 +130,7 @@ func (p *Plan) findExceptions() (holding []uint64, _ error) {
 // replayAll works out the value of every key that is kept.
 func (p *Plan) replayAll() {
 	a, erased := p.account, p.env.Erased()
-	for _, l := range p.kept {
+	for l := range p.eachLedger() {
 		v, switched, _ := p.replay(l, p.exceptions, true)
 		if switched && v.Negative() && !keys.Has(erased, l.key) {
 			a.Negative, a.NegativeKeys = a.Negative+1, nameKey(a.NegativeKeys, l.key)
@@ -156,7 +156,7 @@ func (p *Plan) replayAll() {
 // nameKey adds a key to a sorted list of the lowest few.
 func nameKey(named [][]byte, key []byte) [][]byte {
 	if i, _ := slices.BinarySearchFunc(named, key, bytes.Compare); i < namedKeys {
-		named = slices.Insert(named, i, key)
+		named = slices.Insert(named, i, bytes.Clone(key))
 	}
 	return named[:min(len(named), namedKeys)]
 }
