@@ -9,6 +9,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -26,9 +27,9 @@ import (
 )
 
 type options struct {
-	ebb, memory  string
-	nodes        int
-	cut, preview bool
+	ebb, memory, loadMemory string
+	nodes                   int
+	cut, preview            bool
 	table
 }
 
@@ -37,6 +38,7 @@ func main() {
 	var o options
 	flag.StringVar(&o.ebb, "ebb", "ebb", "the ebb `binary`")
 	flag.StringVar(&o.memory, "memory", "256MiB", "each node's --memory")
+	flag.StringVar(&o.loadMemory, "load-memory", "", "more memory for the loading, which is then quicker; the nodes restart before the rewind")
 	flag.IntVar(&o.nodes, "nodes", 1, "how many nodes to run")
 	flag.IntVar(&o.rows, "rows", 2_000_000, "the rows that are rewound, a multiple of 1,000")
 	flag.IntVar(&o.keys, "keys", 1, "the rows of each rewound transaction, which lie evenly over all the ranges; it must divide 1,000")
@@ -56,7 +58,8 @@ func main() {
 
 func (o options) run(ctx context.Context) (err error) {
 	const ranges = 6
-	cluster := devcluster.Options{Binary: o.ebb, Nodes: o.nodes, NodeArgs: func(int) []string { return []string{"--memory", o.memory} }}
+	memory := cmp.Or(o.loadMemory, o.memory)
+	cluster := devcluster.Options{Binary: o.ebb, Nodes: o.nodes, NodeArgs: func(int) []string { return []string{"--memory", memory} }}
 	if cluster.Dir, err = os.MkdirTemp("", "ebb-undo"); err != nil {
 		return err
 	}
@@ -75,7 +78,18 @@ func (o options) run(ctx context.Context) (err error) {
 	}
 	defer db.Close()
 	log.Printf("the nodes are at %v", nodes.Endpoints())
-	rewind, err := o.prepare(ctx, db)
+	to, err := o.load(ctx, db)
+	memory = o.memory
+	for i := 0; i < o.nodes && o.loadMemory != "" && err == nil; i++ {
+		nodes.Terminate(i)
+		if err = nodes.Restart(i); err == nil {
+			err = nodes.AwaitReady(ctx, i)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	rewind, err := o.rewind(ctx, db, to)
 	if err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ func (t table) isRewritten(row int) bool {
 	return float64(rand.NewPCG(uint64(row), 1).Uint64()>>11)/(1<<53) < t.rewritten
 }
 
-// prepare does all that comes before the undo, and returns the rewind's id.
-func (t table) prepare(ctx context.Context, db *client.Client) (uint64, error) {
+// load writes each row three times, and returns a timestamp between the first two.
+func (t table) load(ctx context.Context, db *client.Client) (client.Timestamp, error) {
 	if err := t.batches(ctx, db, loaded); err != nil {
 		return 0, err
 	}
@@ -50,9 +50,11 @@ func (t table) prepare(ctx context.Context, db *client.Client) (uint64, error) {
 			err = t.transactions(ctx, db, write)
 		}
 	}
-	if err != nil {
-		return 0, err
-	}
+	return to, err
+}
+
+// rewind goes back to a timestamp, writes the rows that are to be written again, and returns the rewind's id.
+func (t table) rewind(ctx context.Context, db *client.Client, to client.Timestamp) (uint64, error) {
 	rewind, err := db.Rewind(ctx, client.RewindPlan{Spans: all, To: to})
 	if err != nil {
 		return 0, err
