@@ -74,6 +74,6 @@ func init() {
 		fault{name: "repair: a crash after a split forgets the last rewind", unit: "TestACrashJustAfterASplitLosesNoState", unitIn: "kv/replica", edits: []edit{
 			{"kv/replica.applySplit", "right.saveApplied(b)", "a.Rewound = 0\n\tright.saveApplied(b)\n\ta.Rewound = whole.Rewound"},
 		}},
-		inCluster("a restart loses exceptions", "kv/replica.load", "*s = append(*s, piece)", ""),
+		inCluster("a restart loses exceptions", "kv/replica.load", "*s = append(*s, mvcc.HeldPiece{Stage: piece})", ""),
 	)
 }

@@ -93,7 +93,8 @@ func Load(env *Env, records []mvcc.Record) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.staged.hold(env.Batch); s.dividingWith != nil {
+	s.staged.hold(env.Batch)
+	if s.dividingWith != nil {
 		env.divisions.add(&division{left: s.desc, right: s.dividingWith, stored: true})
 	}
 	changes, err := s.openChangeIndex(index)
