@@ -48,4 +48,24 @@ Three nodes of two cores and 256 MiB fix 4 million rows, beside 40,000 scattered
 
 I had expected messages and the coordinator to matter. They were 3%. The time was in seeks, each through every level: one to list a key, and two for each of its two readings, because the older version was read before the newer.
 Now the listing opens only the tables of its window, one pass gives the key as of both rounds, and the cursor keeps the few versions that it has passed. The three were measured only together.
-A live restore gains only from the first change, the bounded rounds. It still reads a key twice, and the backup's block for it.
+
+A live restore has the bounded rounds, but still reads a key twice, and the backup's block for it. That is slow, and was not mended. On a crowded host, a restore of a million rows had not committed after 150 s beside a job that rewrote them all every 15 s. Its first round took 72 s, and the nodes of 256 MiB peaked at 239 to 287. That was one run, with no profile. Each request for 1,024 changed keys opens the backup's files again, so reading and caching a whole stretch is the first thing to try.
+
+## The figures
+
+[Performance](../docs/performance.md#fixing-a-field) has those of busy keys and of the large fix. Before, neither had committed after three minutes.
+
+Pieces have carried their bounds since release 0.6.0, and that costs nothing that shows. These are three runs of `fix-sizes` in turn on a quiet host: three nodes of two cores, beside a thousand gets and a thousand puts a second.
+
+| | Release 0.6.0 | Now | With the first reading at a query's priority |
+|---|---|---|---|
+| Fixing 100 rows, ms | 15.9 (15.0–19.1) | 14.5 (14.5–15.7) | 15.9 (15.5–21.3) |
+| Fixing a million, s | 9.0 (8.3–9.1) | 9.1 (9.0–9.9) | 10.0 (9.9–10.3) |
+| A get's p99 before it, ms | 0.75 (0.68–1.7) | 0.96 (0.77–1.7) | 1.6 (1.1–1.8) |
+| A get's p99 during it, ms | 4.0 (3.1–4.4) | 3.7 (3.3–5.8) | 3.1 (3.0–3.6) |
+| A put's p99 before it, ms | 1.9 (1.7–5.2) | 2.0 (1.8–5.0) | 4.9 (2.2–5.1) |
+| A put's p99 during it, ms | 7.7 (6.0–10.3) | 7.0 (6.3–8.0) | 6.1 (5.0–6.9) |
+
+**The target of twice the calm's p99 is missed.** It is still three to five times for a get. The third column's ratio looks better only because its calm was worse, which the change cannot have caused.
+A query's priority takes a sixth off the p99, and adds a tenth to the time, so it was left out. A batch's priority did no better, in two runs on a crowded host: 3.3 and 4.3 ms, against 4.3 and 4.6.
+So the reading's priority is not what stands in the way. In a profile of the first reading of 4 million rows, it took 8 to 11% of a node's CPU, and compaction 53 to 65%. Staged versions are written twice and compacted each time. That is the place to look next.
