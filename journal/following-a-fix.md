@@ -49,7 +49,7 @@ Three nodes of two cores and 256 MiB fix 4 million rows, beside 40,000 scattered
 I had expected messages and the coordinator to matter. They were 3%. The time was in seeks, each through every level: one to list a key, and two for each of its two readings, because the older version was read before the newer.
 Now the listing opens only the tables of its window, one pass gives the key as of both rounds, and the cursor keeps the few versions that it has passed. The three were measured only together.
 
-A live restore has the bounded rounds, but still reads a key twice, and the backup's block for it. That is slow, and was not mended. On a crowded host, a restore of a million rows had not committed after 150 s beside a job that rewrote them all every 15 s. Its first round took 72 s, and the nodes of 256 MiB peaked at 239 to 287. That was one run, with no profile. Each request for 1,024 changed keys opens the backup's files again, so reading and caching a whole stretch is the first thing to try.
+A live restore has the bounded rounds, but still reads a key twice, and the backup's block for it. That is slow, and was not mended. On a crowded host, a restore of a million rows had not committed after 150 s beside a job that rewrote them all every 15 s. Its first round took 72 s, and the nodes of 256 MiB peaked at 239 to 287. On idle cores, beside 212,000 writes a second, its first three rounds took 26 to 29 s each, it had not committed after 100 s, and one node reached 319 MiB. Each request for 1,024 changed keys opens the backup's files again, so reading and caching a whole stretch is the first thing to try.
 
 ## The figures
 
