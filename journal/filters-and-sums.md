@@ -97,6 +97,22 @@ In a profile of its first two seconds, the plan's reads took 47% of the nodes' t
 **Small writes miss their target widely during it,** with a p99 of 73 to 127 ms. They go to the ranges that are rewound, though not to its keys. In the quietest run the rewind by tag gave 12 ms and this one 73, so something in handling the list of ids is the suspect. It has not been traced.
 They also miss it beside scans after a preview. Like any scan, those may spend [what their floor has saved](budget.md#reads-save-their-floor), which is the likely cause.
 
+### Tracing those writes
+
+Later the writes were timed in bunches of 50, through three such rewinds in each run, with a calm p99 of 3.5 to 7.7 ms. The list is not the cause. **There is one stall of 70 to 100 ms as the search ends,** when its last stretch is put together, sent and decoded. The plan's reading adds a few bunches of 15 to 40 ms, and now and then one of 120.
+
+| The writes' p99, ms | Three rewinds | The search, s |
+|---|---|---|
+| No change | 61, 101, 63 | 1.1 |
+| The node yields while it sorts the stretch | 51, 75, 50 | 1.7–2.2 |
+| It yields in every loop over the stretch, and makes the ranges' shares of the list one at a time | 89, 50, 69 | 1.3–1.5 |
+| Stretches of an eighth of the size | 17, 18, 19 | 2.1–2.5 |
+
+A trace showed the node's task running for 170 ms with no pause of its own, so I expected yielding to end the stall. It did not, and the trace shows no other task waiting for a core meanwhile.
+The suspect now is the benchmark's own process, which decodes the answer and also sends the writes. Sending those from another process would tell.
+
+None of the three was kept. Small stretches double the search's time, and the p99 is still over twice the calm's. **The target is still missed.**
+
 ## Finer rules
 
 These hold in 0.6.0. [The manual](shorter-manual.md) leaves them out.

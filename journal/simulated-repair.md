@@ -26,3 +26,39 @@ These are of one sitting, with 30 simulations side by side. Staging still took a
 It also keeps a node that is seconds late from delaying a repair by as much. The last two rows gained nothing that shows, and were not kept.
 
 [Resting leaders](resting-leaders.md) was not timed here, since a trial is shorter than the spells that it is about.
+
+## Where the time goes
+
+This is with all three changes and with staging by node, but before repairs could slow their writers or keep their tables on disk. The job's node has a whole core. The cells are medians of **only three trials**, on a crowded machine.
+
+The repair took **3.8 s (3.4–3.8)**, with a stall of 1.0 s (0.9–1.1). The target is 1.8 s, and [the hardware's least](where-the-time-goes.md#the-repair) is 0.17. With a third of a core it was last measured above, at 6.4 s against a target of 3.3. **Both are missed.**
+
+| Phase, ms | Round | Half | 90% | Last, or the step's end |
+|---|---|---|---|---|
+| **Freeze**, 483 | Log it | 81 | 111 | 377 |
+| **Find**, 177 | Count | 45 | 91 | 177 |
+| **Preview**, 967 | Read | 54 | 226 | 254 |
+| | Look the exceptions up | 108 | 127 | 244 |
+| | Their adds, and the summary | 124 | 129 | 332 |
+| **Rewind** before its fence, 959 | Arm | 30 | 46 | 234 |
+| | Catch up: read, with staging, beside that | 66 | 209 | 385 |
+| | Look up | 29 | 95 | 148 |
+| | Catch up again: read | 47 | 120 | 199 |
+| | Look up | 39 | 103 | 125 |
+| The stall, 1,022 | Fence | 33 | 43 | 336 |
+| | Confirm, and read beside it | 33 | 46 | 227 |
+| | Look up | 34 | 106 | 104 |
+| | Stage | 21 | 30 | 120 |
+| | Resolve | 32 | 41 | 229 |
+
+The halves and the 90% count requests, with those that were asked again and given up. The job's node computed for 1.4 s and made 8,700 requests. The others' work takes no time here, so the rest was waiting, and the last are those whose hosts withheld them.
+
+## What stands in the way
+
+1. **Five rounds must log.** Their tails, from the 90% to the last, add up to 1.0 s, and three quarters of that is in the stall. No other replica can answer for a leader there. Only fewer such rounds would help, such as no confirming when nearly all ranges are fenced.
+2. **The rewind catches up twice after a fresh preview,** which takes nearly a second. That is fifteen rounds in turn, where the least has eight.
+3. **The job's node's CPU.** Its profile is flat. The first look-up sends every node the times of all 30,000 exceptions, which is 8 MB.
+4. **A first reading cannot be asked again at once.** Followers refuse its timestamp until the late leader has closed it. A finding makes 200 to 470 requests that are so refused.
+5. **A node's first wide round asks some 700 ranges one by one.** The freeze makes 960 requests, against 275 in later rounds. That was not traced.
+
+How soon direct clients are normal after a zone's loss or their restart was not worked on.
