@@ -3,6 +3,8 @@
 **Problem.** At 48,000 billing requests a second on three nodes of two cores, release 0.6.0's p99 of a get was 1.14 to 1.38 times 0.5.0's, and a put's 1.07 to 1.31. Saturated, it served 0.94 of the billing rate and 0.79 of the transfers.
 The first aim was to be level again, and the target was 1.6 times 0.5.0's [held rate](held-rate.md).
 
+**Result.** The typical get and put are a tenth quicker than 0.5.0's, and saturated transfers have won back half of their loss. **The p99 is not reliably level, and the target is missed:** the held rate is no higher than 0.5.0's.
+
 ## Where the time goes
 
 Every eighth request was stamped in the client and in the node, before the changes below. A cell is the mean in ms of the middle fifth of its kind, and then of its slowest 1%. There was one run of 9 s at each rate, on 16 cores of an idle machine.
@@ -64,7 +66,35 @@ With the changes above, that gave 21,100 at 200 µs, against 24,900 at 186. It w
 
 Locks that list only their own members would need a new format, and were not built.
 
+## Together
+
+These are ratios to release 0.5.0, in separate clusters that took turns, and without [the engine's changes](waits-in-the-engine.md). The last three runs are [the manual's](../docs/performance.md#the-request-path). The one before them also had rarer samples.
+
+| | Before | After |
+|---|---|---|
+| A get's p50 at 48,000 a second | 1.09, 1.11 | 0.89; 0.91, 0.89, 0.92 |
+| A put's p50 | 1.00, 1.02 | 0.91; 0.90, 0.89, 0.93 |
+| A get's p99 | 1.07, 1.12 | 1.00; 1.38, 0.95, 1.42 |
+| A put's p99 | 1.06, 1.13 | 1.00; 1.24, 0.91, 1.61 |
+| A transfer's p99 | 0.93, 0.97 | 0.94; 1.08, 0.85, 1.85 |
+| A get's p99 in release 0.6.0, in the same runs | 1.26, 0.82 | 1.34; 1.27, 0.99, 1.42 |
+| CPU | 1.02, 1.02 | 1.02; 1.01, 1.00, 1.02 |
+| Saturated billing; the medians of two or three runs | 0.92 | 0.94; 0.98 |
+| Saturated transfers | 0.69 | 0.85; 0.90 |
+| The rate held for 10 s | | 0.83 or less, 0.94, 1.04 |
+
+A p99 over ten seconds depends on whether one or two stalls fall in them, so these runs cannot show a tenth. They do not show that the tail has been won back. The fit of the knobs caps each turn's outliers, so it says little of such stalls either.
+
+The other loads had one run each. Beside 0.6.0 at 1,000 requests a second a node, the plain mix and HTTP cost 1.02 of the CPU, with p99s of 0.72 to 0.95. Gets of 100 KB cost 1.04, with a p99 of 1.24.
+One caller made 1,700 requests a second, sixteen 15,100 and 128 made 49,100. Release 0.6.0 had 1,750, 11,100 and 52,000, and 0.5.0 had 1,840, 22,700 and 56,000. So sixteen callers have been slow since 0.6.0, and I have not found why.
+
+## What stands in the way of 1.6
+
+That is about 135,000 a second. Nodes that are offered 110,000 spend 48 µs on each, which is 88% of their cores, and saturated ones serve 104,000 to 124,000. So the target is above what they serve at any latency.
+The profile is flat: turns 40%, the clients' sockets and frames about 30%, and commits, lists and flushes 15%. A node that is this busy is overloaded by any mark phase or flush, and those make the slowest 1%.
+Neither design that reordered the work, a worker that keeps the loop or writes with no batches, lowered the p99 near the peak.
+
 ## Wrong guesses
 
-- The credits and the work on gets were the first suspects. Neither is the cause, and no single commit is: the loss was the sum of small ones, as the earlier entry found.
+- The credits were the first suspect, and are worth 2% at most. I did not bisect, since whole clusters of one build differ by more than the loss.
 - In `TestGatheredWritesShareTheirRounds`, some nodes make 310 rounds where others make 140. The simulator gives only some nodes a beat, at random, so by its code that is no fault.
