@@ -154,6 +154,9 @@ func (s *Store) checkHealth() {
 	if s.noteElections(); s.now() < s.loop.bulkUntil || min(s.state.Lag, s.loop.neighboursLag()) > lease.Interval {
 		h.judge.NoteBacklog(s.now())
 	}
+	if s.engine.Pressure() >= swampedAt {
+		h.judge.NoteSwamped()
+	}
 	var steal time.Duration
 	if s.cfg.Withheld != nil {
 		steal = s.cfg.Withheld()

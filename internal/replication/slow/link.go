@@ -54,6 +54,8 @@ type link struct {
 	shed bool
 	// reluctant says that it leads nothing, for whatever reason.
 	reluctant bool
+	// overloaded says that its engine is behind with its writes.
+	overloaded bool
 
 	// A second ends only with a heartbeat, so an outage of any length spoils just one.
 	second second
@@ -84,7 +86,7 @@ func (l *link) hear(h *pb.Heartbeat, now time.Duration) {
 		l.stalled += gap - lease.Interval
 	}
 	l.sent, l.heard, l.figures = time.Duration(h.Sent), now, h.Pace.GetFigures()
-	l.reluctant = h.Reluctant
+	l.reluctant, l.overloaded = h.Reluctant, h.Overloaded
 	l.shed = h.Reluctant && !h.Pace.GetResting() && (l.shed || l.exceedsMargin(roundTrip) || l.exceedsMargin(stalls))
 	s := &l.second
 	if returned := time.Duration(h.Pace.GetReturned()); returned != 0 {

@@ -1,7 +1,7 @@
 // Package slow judges whether a node's disk, network or machine is much slower than its neighbours'. It has no clock,
 // task or I/O of its own, and no answer's rightness depends on it.
 //
-// A node takes four measures of itself each second, and its heartbeats carry a figure for each. It is slow
+// A node takes five measures of itself each second, and its heartbeats carry a figure for each. It is slow
 // once it has for some seconds been several times worse than most neighbours. So a cluster that is
 // evenly slow or overloaded has no slow node, and one long stall makes none.
 package slow
@@ -27,6 +27,8 @@ const (
 	stalls
 	// withheld is for how much of a second the hypervisor kept the machine's cores from it. The others come and go with the node's load.
 	withheld
+	// swamped is for how much of a second the node's engine alone was so far behind that every leader refused writes for its sake.
+	swamped
 	measures
 )
 
@@ -61,6 +63,11 @@ var measured = [measures]struct {
 		(*series).cappedMean, (*series).cappedMean, 250 * time.Millisecond, 20,
 		"its hypervisor withholds its CPU for %v a second, against %v for its neighbours",
 	},
+	// Six seconds of ten are too many, since writes that wait time out. One spell that is shorter, as after a restart, is not.
+	swamped: {
+		(*series).cappedMean, (*series).cappedMean, 250 * time.Millisecond, 10,
+		"writes wait for its storage for %v a second, against %v for its neighbours",
+	},
 }
 
 const (
@@ -86,7 +93,9 @@ const (
 
 // Judge is one node's opinion of itself.
 type Judge struct {
-	disk, cpu series
+	disk, cpu, engine series
+	// swamped is set by NoteSwamped until the next Tick.
+	swamped bool
 	// syncTime and syncSquares sum the microseconds of the syncs since the last Tick, and their squares.
 	syncTime, syncSquares int64
 	links                 map[uint32]*link
@@ -121,6 +130,15 @@ func (j *Judge) Synced(took time.Duration, bytes int64) {
 	j.syncSquares += micros * micros
 }
 
+// NoteSwamped says that the node's engine holds up the writes of all its ranges in this second. That does not count while
+// a neighbour that may lead is overloaded too, since the load may then be more than a range's replicas can take.
+func (j *Judge) NoteSwamped() {
+	j.swamped = true
+	for _, l := range j.links {
+		j.swamped = j.swamped && (l.reluctant || !l.overloaded)
+	}
+}
+
 // NoteStalledTests says that large messages stall on most of the node's links. A node that has shed its ranges for a slow network
 // sends few of those, so its heartbeats alone would show it to be well.
 func (j *Judge) NoteStalledTests(now time.Duration) {
@@ -138,6 +156,9 @@ func (j *Judge) NoteBacklog(now time.Duration) {
 // Tick must be called once a second, with the time for which the CPU was withheld in the last.
 func (j *Judge) Tick(now, steal time.Duration) {
 	j.cpu.add(steal)
+	if j.engine.add(0); j.swamped {
+		j.engine[0], j.swamped = time.Second, false
+	}
 	if j.syncTime > 0 {
 		j.disk.add(time.Duration(j.syncSquares/j.syncTime) * time.Microsecond)
 	}
@@ -179,7 +200,7 @@ func (j *Judge) Tick(now, steal time.Duration) {
 // In a large cluster some node always has such a spell, and it ends before the leaders have moved.
 func (j *Judge) mayBeWithheld(m measure, excess time.Duration) bool {
 	worst := slices.Max(j.cpu[:])
-	return j.rest > 0 && m != withheld && worst > max(excess, notablyWithheld)
+	return j.rest > 0 && m < withheld && worst > max(excess, notablyWithheld)
 }
 
 // mayBeInherited reports whether a bad figure could come from a backlog, or the load that a neighbour has just shed. Heartbeats
@@ -243,7 +264,7 @@ func (j *Judge) SlowestSync() time.Duration {
 // own returns a statistic of one of this node's measures. A slow link has two ends, so the node answers only
 // for what three quarters of its links have in common.
 func (j *Judge) own(m measure, statistic func(*series) time.Duration) time.Duration {
-	if local := [measures]*series{syncs: &j.disk, withheld: &j.cpu}[m]; local != nil {
+	if local := [measures]*series{syncs: &j.disk, withheld: &j.cpu, swamped: &j.engine}[m]; local != nil {
 		return statistic(local)
 	}
 	var all []time.Duration

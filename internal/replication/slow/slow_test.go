@@ -21,6 +21,8 @@ type node struct {
 	// losePerSecond loses so many in a row each second.
 	losePerSecond int
 	bytes         int64
+	// A node that is swamped is overloaded too.
+	overloaded, swamped bool
 }
 
 type cluster struct {
@@ -44,10 +46,13 @@ func (c *cluster) run(d time.Duration) (slow string) {
 			at := c.now + time.Duration(from)*lease.Interval/3
 			for to, b := range c.nodes {
 				if a != b && c.beats%10 >= a.losePerSecond && (a.loseEvery == 0 || c.beats%a.loseEvery != 0) {
-					b.Hear(uint32(from), 1, &pb.Heartbeat{Sent: int64(at), Reluctant: a.Why() != "", Pace: a.Tell(uint32(to), at)}, at+a.delay)
+					b.Hear(uint32(from), 1, &pb.Heartbeat{Sent: int64(at), Reluctant: a.Why() != "", Overloaded: a.overloaded || a.swamped, Pace: a.Tell(uint32(to), at)}, at+a.delay)
 				}
 			}
 			if a.Synced(a.sync, a.bytes); c.beats%10 == 0 {
+				if a.swamped {
+					a.NoteSwamped()
+				}
 				a.Tick(at, a.steal)
 			}
 			if name := string(rune('0' + from)); a.Why() != "" && !strings.Contains(slow, name) {
