@@ -43,3 +43,33 @@ func TestUndoWaitsWhileALaterRewindsRecordMayBeLost(t *testing.T) {
 		l.expect(c, key, "good")
 	})
 }
+
+// A listing is never refused, and the rewind of a saved preview takes over its plan.
+func TestListingASavedUndoDoesNotLetItPassALostRecord(t *testing.T) {
+	inLab(t, func(l *lab) {
+		c, far, key := l.atRest()
+		spans, good := []client.Span{far.Span}, l.put(c, key, "good")
+		l.put(c.WithTag("bad"), key, "bad")
+		preview, err := c.Preview(ctx, client.RewindPlan{Undo: l.rewind(c, client.RewindPlan{Spans: spans, To: good}).ID})
+		l.must(err)
+		id, err := preview.Save(ctx)
+		l.must(err)
+		preview.Close()
+		l.driver.Sleep(5 * time.Second)
+		lost := l.starveMeta()
+		l.rewind(c, client.RewindPlan{Spans: spans, To: good, Filter: client.Filter{Tags: []string{"bad"}}})
+		l.stop(l.machinesOf(lost)...)
+		l.network.Divert = nil
+		l.recover(c, client.RecoverOptions{Lost: lost, AllowEmpty: true})
+		l.must(c.ConfirmResends(ctx))
+
+		saved, err := c.SavedPreview(ctx, id)
+		l.must(err)
+		for _, err := range c.PlanTransactions(ctx, saved.Plan, saved.At, client.TransactionOptions{}) {
+			l.must(err)
+		}
+		_, err = c.Rewind(ctx, saved.Plan)
+		l.check(errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), "ebb ranges confirm repairs"), "the undo ends with %v", err)
+		l.expect(c, key, "good")
+	})
+}

@@ -32,6 +32,8 @@ type rulings struct {
 	heeded bool
 	// ruledAt is the timestamp of that Advance.
 	ruledAt int64
+	// vouched says that no record which could matter has been lost.
+	vouched bool
 	// made has the ruling of each job that has been looked at, or nil if it has none, by its id and Ruling.RevivedAt.
 	made map[[2]uint64]*pb.Ruling
 	// overruled says that the plan has read a write which another job holds as it is. Plan.mu guards it.
@@ -82,11 +84,13 @@ func (r *rulings) advance(ctx context.Context, p *Plan, at int64) (err error) {
 	return err
 }
 
-// refuseIfLost refuses an undo if a job that has a ruling may lack its record. It asks only at first, since a recovery ends every plan's job.
+// refuseIfLost refuses an undo if a job that has a ruling may lack its record. It asks only once, since a recovery ends every plan's job.
+// A listing is not refused, but the job that takes over its plan is.
 func (r *rulings) refuseIfLost(ctx context.Context, p *Plan) error {
-	if r.ruledAt != 0 || p.Lists || p.Rule.Undoes == 0 && !slices.ContainsFunc(r.records, p.undoes) {
+	if r.vouched || p.Lists && p.Job == 0 || p.Rule.Undoes == 0 && !slices.ContainsFunc(r.records, p.undoes) {
 		return nil
 	} else if until, err := p.env.Records.InDoubtUntil(ctx); err != nil || until <= p.To {
+		r.vouched = err == nil
 		return err
 	}
 	return pb.Errorf(pb.Code_REFUSED, "a recovery may have lost the record of a later rewind, undo or restore, which this undo could then reverse: "+
