@@ -45,7 +45,7 @@ The size changed every 250 ms in one cluster. Cells are the change from 256 KiB,
 | 63,000; two | -8, -7 | -1, -2 | -7, -8 | -3, 0 | 0.5 |
 | 78,000 and 90,000; four | +8, -4, +6, -6 | -3 to +12 | -5 to +21 | -1 to +12 | 1.0 to 1.2 |
 
-So a batch ends at 64 KiB while that delay is under 0.75 ms. The cost is more applied records. It was not measured here; [earlier trials](held-rate.md#many-knobs-at-once) put it at 1 to 2% of the CPU.
+So a batch ends at 64 KiB while that delay is under 0.75 ms. The sizes were timed, and that rule was not. The cost is more applied records. It was not measured here; [earlier trials](held-rate.md#many-knobs-at-once) put it at 1 to 2% of the CPU.
 
 **A flush that nobody waits for is spread out.** After a quiet spell the budget's level is at its highest, so a flush took a whole core, and was over before the level had fallen. Beside requests it now keeps to a floor of 5% of the cores, until an eighth of the next memtable is written.
 
