@@ -21,10 +21,10 @@ func Sorted[T comparable](s *Store, items iter.Seq[T], run int, compare func(a, 
 			}
 			latest = append(latest, item)
 		}
-		if len(latest) == 0 {
+		if slices.SortFunc(latest, compare); len(heads) == 0 {
+			slices.Values(slices.Compact(latest))(yield)
 			return
 		}
-		slices.SortFunc(latest, compare)
 		for _, h := range heads {
 			h.refill(&runs)
 		}
