@@ -49,6 +49,35 @@ Blocks of 4 KiB pass through a small cache, and their checksums stay in memory, 
 **A replica moves its pieces' lists to a scratch file** once the node's pieces have an eighth of the engine's memory. A piece is written before its copy is dropped, so a full disk only leaves it in memory.
 A failed read of one stops the node, which loads it again from its records. Below that share, reads under a marker are as they were.
 
+## What it gained
+
+These are of `bench/undo`, on one node of 256 MiB with six ranges. Each row is written twice before the rewind. Every row and the account were right in each run that was left time to read them.
+Before, the first case was refused at a peak of 339 MiB.
+
+| 2 million rows; three runs each on six idle cores | The undo, s | Its peak, MiB | Reading all rows afterwards, s |
+|---|---|---|---|
+| Each write is a transaction | 6.8, 6.8, 5.7 | 220 | 2.1 |
+| The same, and 80% have been written since | 23.2, 22.1, 26.6 | 226 | 8.4 |
+| Transactions of 20 rows in all ranges, and 5% written since | 10.5, 9.6, 12.0 | 232 | 3.1 |
+| The same with 80% written since, and the undo cuts | 41.3, 38.8, and one cut off at 45 | 224 | 7.8 |
+
+| One run each | The undo, s | Its peak, MiB |
+|---|---|---|
+| 2 million rows, on twelve cores, after a restart | 4.4 | 227 |
+| 20 million, in the same way | 54.7 | 240 |
+| 6 million, 80% written since, with a preview, on a crowded machine | 314, of which the preview 267 | 244 |
+
+So ten times the rows took 12.4 times as long, where the aim was twelve. Twenty million were not timed with most of them rewritten, or in transactions across ranges.
+
+| Each change alone, for 2 million rows; one run each on twelve cores | Not rewritten | 80% rewritten |
+|---|---|---|
+| Tables on disk, with 40% of the plans' memory | 41.8 s, 253 MiB | 43.7 s, **349 MiB** |
+| An eighth of it, smaller slices and batches, and no dormant chain sent | 8.3 s, 220 MiB | 25.1 s, 219 MiB |
+| The ranges' pieces on disk too | | The reading afterwards took 8.4 s, against 3.7 |
+
+In the first row a node cost 6 microseconds, nearly all for reading and writing a block of the index. A buffer of new slots would save only a third of that at 40 million nodes, so it was not built.
+I had expected more memory for the tables to be quicker. It was slower, probably because the heap was then at its limit.
+
 ## What still grows
 
 - Five bits of memory for each node, and 250 bytes for each page. A node of 256 MiB has room for about 80 million nodes, and no plan may have more than 2 billion.

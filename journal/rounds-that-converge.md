@@ -125,7 +125,7 @@ Five parts share no file. Paths are under `internal/`, but for `api/`. Part 1 la
 | `round.go`, `census.go`, `slices.go`, `folded.go` | A round stays open until its failed stretches are read, so it is still counted at one timestamp. Set `noted` and `fetchedAdds` only after an answer. |
 | `stage.go` | Keep each piece until it is acknowledged. Send one request to each node. Delete `Restart`. |
 
-**4. Each range decides its own.**
+**4. Each range decides its own.** This part was not built: [the plan goes to disk instead](plans-on-disk.md).
 
 | File | Change |
 |---|---|
