@@ -78,6 +78,20 @@ So ten times the rows took 12.4 times as long, where the aim was twelve. Twenty 
 In the first row a node cost 6 microseconds, nearly all for reading and writing a block of the index. A buffer of new slots would save only a third of that at 40 million nodes, so it was not built.
 I had expected more memory for the tables to be quicker. It was slower, probably because the heap was then at its limit.
 
+## What it cost
+
+A plan that stays in memory makes the same requests, but reaches its tables through a list. These are of `BenchmarkIncident` with 100,000 bad invoices, on eight idle cores, as the median and the range of three runs in turn.
+
+| ms | Before | After |
+|---|---|---|
+| The ledger's preview, with 2,400 exceptions | 107 (99–110) | 120 (113–129) |
+| Its undo | 61 (51–63) | 51 (42–62) |
+| The preview if each invoice builds on another, with over 62,000 | 277 (270–342) | 333 (296–367) |
+| Staging those | 18 (17–21) | 26 (23–31) |
+| Listing them | 1,167 (1,098–1,416) | 1,515 (1,271–1,541) |
+
+So a small repair's planning takes 10 to 60 ms longer. That was not profiled.
+
 ## What still grows
 
 - Five bits of memory for each node, and 250 bytes for each page. A node of 256 MiB has room for about 80 million nodes, and no plan may have more than 2 billion.
