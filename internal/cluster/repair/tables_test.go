@@ -49,6 +49,7 @@ func cramped(s *store, undo Spec, memory int64) (*Plan, *fleet, *disk) {
 	_, f := slowUndo(s, undo, 1)
 	for _, env := range f.envs {
 		env.Memory, env.Disk, env.Geometry = memory, newDisk(), spill.Geometry{ChunkBits: 8, BlockBytes: 512}
+		env.PieceBytes = 6000
 	}
 	d, _ := f.envs[0].Disk.(*disk)
 	return NewPreview(f.envs[0], undo), f, d
