@@ -35,7 +35,7 @@ The first idea was to send the commit as slightly older than its own turn, with 
 
 ## Left
 
-A turn covers keys, and not spans. A function that writes can still lose every run if others keep adding new keys under a prefix that it scans. It ends with `conflict`.
+A turn covers keys, and not spans. A function that writes can still lose every run if others keep adding new keys under a prefix that it scans. It ends with `conflict`. "New keys starve a function that scans" shows that in both clients, as a known bug.
 A function that raises before it has read anything does not look its idempotency key up, since that takes a key which the user may read.
 
 ## Checks

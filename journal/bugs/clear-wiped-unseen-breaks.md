@@ -12,4 +12,6 @@ The Python and TypeScript clients at first still sent only the name. Their `clea
 
 Comparing the number of breaks would be fooled by a colleague's clearing, followed by as many new ones.
 
-**Tests.** `TestClearEndsOnlyTheBreaksThatWereShown`, and "clearing a check ends only the breaks that were seen" in each client's own tests.
+**Still open.** Go's `Checks.Clear`, and HTTP without `until`, forget every break. Making them refuse would break the programs that call them, and has not been tried.
+
+**Tests.** `TestClearEndsOnlyTheBreaksThatWereShown`, and "clearing a check ends only the breaks that were seen" in each client's own tests. `TestClearWithoutATimeEndsBreaksThatWereNotSeen` is expected to fail.

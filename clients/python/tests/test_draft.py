@@ -248,3 +248,13 @@ class DraftTest(unittest.TestCase):
         listed = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
         for others in 0, 7, 80:
             self.assertIn(f"paid-{others}".encode(), listed)
+
+    def test_known_bug_commit_denies_a_fix_that_the_program_ran(self) -> None:
+        """The right outcome is "applied" or "unknown"."""
+        draft = self.db.draft()
+        draft.transact(partial(raise_by_five, "itself/n"))
+        self.db.fix(draft.upload())
+        outage = EbbError({"code": "unavailable", "outcome": "not_applied", "message": "no node answers"})
+        with mock.patch.object(self.db, "fix", side_effect=outage), self.assertRaises(EbbError) as raised:
+            draft.commit()
+        self.assertEqual((raised.exception.outcome, self.rows("itself/")), ("not_applied", {"n": "5", "sum": "5"}))

@@ -343,3 +343,18 @@ class TransactTest(unittest.TestCase):
         with mock.patch("ebb_client._transact.time", clock), mock.patch.object(db, "_take_turn", wait_in_vain):
             self.assertRaisesRegex(EbbError, "no turn came", db.transact, work)
         self.assertEqual(len(runs), 2)
+
+    def test_known_bug_new_keys_starve_a_function_that_scans(self) -> None:
+        """Once a turn covers the prefix, it holds the new keys back, and this fails."""
+        db, clock, runs = self.open(), mock.Mock(**{"monotonic.return_value": 0}), []
+        db.put("lose/jobs/0", "")
+
+        def count(tx: Transaction) -> None:
+            runs.append(len(tx.scan("lose/jobs/")))
+            tx.put("lose/count", str(runs[-1]))
+            db.put(f"lose/jobs/{len(runs)}", "")
+            clock.monotonic.return_value = 1000 * (len(runs) // 10)  # the time is up after ten runs
+
+        with mock.patch("ebb_client._transact.time", clock), self.assertRaises(EbbError) as raised:
+            db.transact(count)
+        self.assertEqual((raised.exception.code, runs), ("conflict", list(range(1, 11))))

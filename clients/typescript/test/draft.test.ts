@@ -215,3 +215,15 @@ test("a commit owns up to an earlier fix", async () => {
   await db.fix(await draft.upload());
   await assert.rejects(draft.commit(), { code: "denied", outcome: "applied" });
 });
+
+// The right outcome is "applied" or "unknown".
+test("known bug: a commit denies a fix that the program ran", async (t) => {
+  const draft = db.draft();
+  await draft.transact(raiseByFive("itself/n"));
+  await db.fix(await draft.upload());
+  t.mock.method(db, "fix", () => {
+    throw new EbbError({ code: "unavailable", outcome: "not_applied", message: "no node answers" });
+  });
+  await assert.rejects(draft.commit(), { outcome: "not_applied" });
+  assert.deepEqual(await rows("itself/"), { n: "5", sum: "5" });
+});

@@ -337,3 +337,21 @@ test("a rerun does not wait twice for a cluster that is down", async (t) => {
   await assert.rejects(db.transact(work), { code: "unavailable" });
   assert.equal(calls, 1);
 });
+
+// Once a turn covers the prefix, it holds the new keys back, and this fails.
+test("known bug: new keys starve a function that scans", async (t) => {
+  const db = open(t);
+  const runs: number[] = [];
+  await db.put("lose/jobs/0", "");
+  const now = performance.now.bind(performance);
+  let skipped = 0;
+  t.mock.method(performance, "now", () => now() + skipped);
+  const count = async (tx: Transaction) => {
+    runs.push((await tx.scan("lose/jobs/")).length);
+    tx.put("lose/count", `${runs.at(-1)}`);
+    await db.put(`lose/jobs/${runs.length}`, "");
+    if (runs.length === 10) skipped = 1_000_000; // the time is up
+  };
+  await assert.rejects(db.transact(count), { code: "conflict" });
+  assert.deepEqual(runs, [1, 2, 3, 4, 5, 6, 7, 8, 9, 10]);
+});
