@@ -174,15 +174,18 @@ func TestErasureTakesOnlyItsOwnPartOfALiveRestore(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r, erased, erasing := c.newRestorers(), client.Span{Start: []byte("t/0/"), End: []byte("t/0/5")}, sched.NewGroup(c.driver)
 		r.damageAll()
-		until := time.Duration(0)
-		c.network.Lag = func(req *pb.Request) time.Duration {
-			if listing := req.GetPage().GetFix().GetChanges(); listing == nil || listing.Values || listing.All || req.GetPage().GetFix().Fix.Job == 0 {
-				return 0
+		// The answers to its work are held up. A listing cannot be, since another replica would be asked for it.
+		until, asked := time.Duration(0), false
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			asked = asked || req.GetFixWork().GetStage() != nil && keys.Has(req.GetFixWork().Spans, []byte("t/0/0"))
+			if resp, _ := message.(*pb.Response); !asked || resp.GetFixResult() == nil {
+				return 0, false
 			} else if until == 0 {
 				until = c.world.Now() + 900*time.Millisecond
 				erasing.Go(func() { r.erase(c.newActor(), erased) })
 			}
-			return max(until-c.world.Now(), 0)
+			return max(until-c.world.Now(), 0), false
 		}
 		admin := c.admin.client
 		c.admin.client = client.Over(c.admin.process, startingAt{c.admin, c.replicasOf("t/0/0")[1]}, client.Options{Endpoints: endpointsIn(c)})

@@ -157,20 +157,39 @@ func TestPreviewOfAnOldRestoreNeedsNoPin(t *testing.T) {
 	})
 }
 
-// The restore has read and staged the keys by the time that they are erased.
+// The restore has read the keys by the time that they are erased. The piece with their values arrives only afterwards.
 func TestLiveRestoreMeetsAnErasure(t *testing.T) {
 	play(t, calm(3), func(c *cluster) {
 		r, erased, erasing := c.newRestorers(), client.Span{Start: []byte("t/0/"), End: []byte("t/0/5")}, sched.NewGroup(c.driver)
 		r.damageAll()
-		erasing.Go(func() {
-			c.await(10*time.Second, func(req *pb.Request) bool { return req.GetStage().GetFix() != nil })
-			r.erase(c.newActor(), erased)
-		})
-		job := r.newRestore(tenantKeys)
-		if r.try(context.Background(), c.admin, job); job.err != nil {
-			c.fail(liveRestoreRule, "the restore ended in %v", job.err)
+		until, met := time.Duration(0), false
+		c.network.Lag = func(req *pb.Request) time.Duration {
+			if req.GetStage().GetFix().GetCount() == 0 || !keys.Has(req.GetStage().Spans, []byte("t/0/0")) {
+				return 0
+			} else if until == 0 {
+				until = c.world.Now() + 900*time.Millisecond
+				erasing.Go(func() {
+					r.erase(c.newActor(), erased)
+					met = len(r.hidden) > 0 && c.world.Now() < until
+				})
+			}
+			return max(until-c.world.Now(), 0)
 		}
-		erasing.Wait()
+		// A node stages in the ranges that it leads without the network, unless the restore's work fails to reach it.
+		c.network.Divert = func(_, _ string, message any) (time.Duration, bool) {
+			req, _ := message.(*pb.Request)
+			return 0, until == 0 && req.GetFixWork().GetStage() != nil && keys.Has(req.GetFixWork().Spans, []byte("t/0/0"))
+		}
+		admin := c.admin.client
+		c.admin.client = client.Over(c.admin.process, startingAt{c.admin, c.replicasOf("t/0/0")[1]}, client.Options{Endpoints: endpointsIn(c)})
+		job := r.newRestore(tenantKeys)
+		r.try(context.Background(), c.admin, job)
+		c.admin.client, c.network.Lag, c.network.Divert = admin, nil, nil
+		if erasing.Wait(); job.err != nil {
+			c.fail(liveRestoreRule, "the restore ended in %v", job.err)
+		} else if !met {
+			c.fail("scenario", "the erasure did not overtake the restore's values")
+		}
 		r.end()
 	})
 }
