@@ -154,7 +154,7 @@ func (s *Store) checkHealth() {
 	if s.noteElections(); s.now() < s.loop.bulkUntil || min(s.state.Lag, s.loop.neighboursLag()) > lease.Interval {
 		h.judge.NoteBacklog(s.now())
 	}
-	if s.engine.Pressure() >= swampedAt {
+	if s.engine.Pressure() >= swampedAt || s.ailments[swampedEngine].Load() != nil {
 		h.judge.NoteSwamped()
 	}
 	var steal time.Duration

@@ -168,7 +168,7 @@ func (j *Judge) Tick(now, steal time.Duration) {
 			delete(j.links, node)
 		}
 	}
-	why, well := "", true
+	why, well := "", j.engine[0] == 0 // a node that stands aside has no neighbours to go by
 	j.figures = make([]int64, measures)
 	for m := range measures {
 		usual := j.own(m, measured[m].own)

@@ -42,3 +42,13 @@ func TestALoadThatTwoNodesCannotTakeMakesNeitherSlow(t *testing.T) {
 		t.Errorf("the slow nodes are %q", slow)
 	}
 }
+
+func TestASwampedNodeStaysSlowWhileItHearsNobody(t *testing.T) {
+	c := three()
+	c.nodes[1].swamped = true
+	c.run(7 * time.Second)
+	c.nodes[0].loseEvery, c.nodes[2].loseEvery = 1, 1
+	if c.run(time.Minute); c.nodes[1].Why() == "" {
+		t.Error("it has recovered")
+	}
+}
