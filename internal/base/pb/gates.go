@@ -81,6 +81,8 @@ const (
 	GateDraftNonces Gate = Version7
 	// GateJobPlaces is for Lookup.job and Control.take_over, which it would refuse.
 	GateJobPlaces Gate = Version7
+	// GateStagingByNode is for a rewind's Stage as a wide request. It would refuse it.
+	GateStagingByNode Gate = Version7
 	// GateNewest opens with the newest version of this build. It is for tests and tools that wait for every feature.
 	GateNewest Gate = Version7
 )

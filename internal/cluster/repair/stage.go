@@ -36,10 +36,6 @@ func (p *Plan) Restart() {
 // Untold returns how many transactions have changed sides since the ranges were last told.
 func (p *Plan) Untold() uint64 { return p.exceptions.xor(p.told).count() }
 
-// Unsolved returns how many of the transactions that have been read since the last Solve, or that they hold, are surely
-// new exceptions. The next Solve must ask the ranges where each of them wrote.
-func (p *Plan) Unsolved() uint64 { return p.firm.without(p.exceptions).count() - 1 } // less the root
-
 // news is what the ranges have yet to be told, but for their shares of a list.
 type news struct {
 	nodes  *atlas[named]
