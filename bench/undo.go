@@ -10,7 +10,6 @@ import (
 	"log"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +21,7 @@ import (
 )
 
 // The undo scenario writes its rows twice, in transactions of rowsInTxn, rewinds the second time, and undoes that beside single puts.
-// Each of putCallers waits for its answer, so they make fewer than putRate when they are slowed.
+// Each of putCallers waits for its answer, so they make fewer than putRate when they are slowed. In an open loop they do not wait.
 const (
 	undoRanges, rowsInTxn = 12, 30
 	putCallers, putRate   = 1024, 30_000
@@ -42,7 +41,13 @@ func undoValue(row int, by string) []byte {
 	return append(value, `"}`...)
 }
 
-func (t *trial) undo(ctx context.Context) error {
+// undoing is a variant of the scenario.
+type undoing struct {
+	// open sends each put on time, whatever has become of those before. early begins while the rewind still settles.
+	open, early bool
+}
+
+func (u undoing) run(t *trial, ctx context.Context) error {
 	rows, options := t.scaled(3_000_000)/rowsInTxn*rowsInTxn, t.ebbOptions(t.dataDir())
 	options.Undeclared, options.NodeArgs = false, func(int) []string { return []string{"--memory", cmp.Or(t.nodeMemory, "256MiB")} }
 	for i := 1; i < undoRanges; i++ {
@@ -58,10 +63,13 @@ func (t *trial) undo(ctx context.Context) error {
 		return err
 	}
 	rewind, err := t.rewindRows(ctx, rows)
+	if err == nil && !u.early {
+		err = cmp.Or(awaitWithin(ctx, longestSettling, c.settled), t.quiet(ctx))
+	}
 	if err != nil {
 		return err
 	}
-	puts := &scatteredPuts{db: c.client, first: make([]atomic.Int64, rows)}
+	puts := &scatteredPuts{db: c.client, open: u.open, first: make([]client.Timestamp, rows)}
 	stop := puts.start(ctx)
 	defer stop()
 	if err := traffic.Sleep(ctx, t.step); err != nil {
@@ -93,7 +101,7 @@ func (t *trial) reportPuts(when string, s *latency.Stats, took time.Duration) {
 	t.report("Undo: failed "+when, float64(s.Failed))
 }
 
-// rewindRows returns the rewind that is to be undone, once it has settled.
+// rewindRows returns the rewind that is to be undone.
 func (t *trial) rewindRows(ctx context.Context, rows int) (job client.Rewind, err error) {
 	db, plan := t.ebb().client, client.RewindPlan{Spans: undoSpans}
 	for _, by := range []string{"load", "bad"} {
@@ -116,19 +124,17 @@ func (t *trial) rewindRows(ctx context.Context, rows int) (job client.Rewind, er
 			return job, err
 		}
 	}
-	if job, err = db.Rewind(ctx, plan); err == nil {
-		err = awaitWithin(ctx, longestSettling, t.ebb().settled)
-	}
-	return job, cmp.Or(err, t.quiet(ctx))
+	return db.Rewind(ctx, plan)
 }
 
 // scatteredPuts is the traffic beside the undo.
 type scatteredPuts struct {
-	db *client.Client
-	// first has the timestamp of each row's first put, or 0.
-	first []atomic.Int64
+	db   *client.Client
+	open bool
 
-	mu    sync.Mutex
+	mu sync.Mutex
+	// first has the timestamp of each row's first put, or 0.
+	first []client.Timestamp
 	stats latency.Stats
 }
 
@@ -136,11 +142,15 @@ func (p *scatteredPuts) start(ctx context.Context) (stop func()) {
 	const every = putCallers * time.Second / putRate
 	running, cancel := context.WithCancel(ctx)
 	var callers sync.WaitGroup
-	for caller := range putCallers {
+	for range putCallers {
 		callers.Go(func() {
 			time.Sleep(rand.N(every))
 			for ticks := time.Tick(every); running.Err() == nil; <-ticks {
-				p.put(ctx, rand.IntN(len(p.first)/putCallers)*putCallers+caller)
+				if row := rand.IntN(len(p.first)); p.open {
+					callers.Go(func() { p.put(ctx, row) })
+				} else {
+					p.put(ctx, row)
+				}
 			}
 		})
 	}
@@ -152,9 +162,11 @@ func (p *scatteredPuts) put(ctx context.Context, row int) {
 	defer cancel()
 	began := time.Now()
 	at, err := p.db.Put(ctx, undoKey(row), undoValue(row, "put"))
-	p.first[row].CompareAndSwap(0, int64(at))
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if first := p.first[row]; err == nil && (first == 0 || at < first) {
+		p.first[row] = at
+	}
 	if p.stats.Record(latency.Sample{Took: time.Since(began), Write: true, Failed: err != nil}); err != nil && p.stats.Failed == 1 {
 		log.Printf("    a put failed: %v", err)
 	}
@@ -171,7 +183,7 @@ func (p *scatteredPuts) lap() *latency.Stats {
 
 // checkUndone reads every row as of the undo. A transaction comes back whole, unless one of its rows has been put since.
 func (p *scatteredPuts) checkUndone(ctx context.Context, at client.Timestamp) error {
-	wasPut := func(row int) bool { first := p.first[row].Load(); return 0 < first && first < int64(at) }
+	wasPut := func(row int) bool { return 0 < p.first[row] && p.first[row] < at }
 	row, held := 0, false
 	for found, err := range p.db.Scan(ctx, undoSpans, client.ScanOptions{At: at}).Borrow() {
 		if err != nil {
