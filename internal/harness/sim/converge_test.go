@@ -45,8 +45,6 @@ func inChase(t *testing.T, script func(*chase)) {
 		f.awaitLeaders()
 		c := &chase{fleet: f, running: sched.NewGroup(f.driver)}
 		c.db = client.Over(f.driver, f.network.Attach("chase", f.driver), client.Options{Endpoints: f.others(), Timeout: 5 * time.Second})
-		_, err := c.db.Configure(context.Background(), client.Settings{RangeBytes: 1 << 30}) // so that only a script splits them
-		c.must(err)
 		c.plan = client.RewindPlan{Spans: []client.Span{{Start: []byte(tenant(0)), End: []byte(tenant(chasedRanges))}}, Filter: client.Filter{Tags: []string{"bad"}}}
 		for _, tag := range []string{"good", "bad"} {
 			for i := range chasedRanges {
@@ -74,6 +72,12 @@ func inChase(t *testing.T, script func(*chase)) {
 		c.stopped = true
 		c.running.Wait()
 	})
+}
+
+// keepRanges stops the ranges from splitting by their size.
+func (c *chase) keepRanges() {
+	_, err := c.db.Configure(context.Background(), client.Settings{RangeBytes: 1 << 30})
+	c.must(err)
 }
 
 func (c *chase) must(err error) {
@@ -152,8 +156,6 @@ func (c *chase) await(id uint64, limit time.Duration) client.Rewind {
 
 // Each writer wants twice the reading's speed.
 func TestRewindCatchesUpWithAWriterThatIsFaster(t *testing.T) {
-	// It has 200 writes under way. If they go in turn, the worst is that all wait in one range, which has an even part of the limit.
-	const longestWait = 200 * chasedRanges * time.Second / (readingSpeed / 2)
 	t.Parallel()
 	for name, start := range map[string]func(*chase) *callers{
 		"small writes in every range": func(c *chase) *callers {
@@ -172,30 +174,36 @@ func TestRewindCatchesUpWithAWriterThatIsFaster(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			inChase(t, func(c *chase) {
-				busy := start(c)
-				gentle := c.call(1, 20, func() []string { return c.keys(1, chasedRanges-1) })
-				outside := c.call(2, 100, func() []string { return c.keys(1, chasedRanges) })
-				began, id := c.world.Now(), c.start()
-				for c.limited == 0 && c.world.Now() < began+4*firstReading {
-					c.driver.Sleep(100 * time.Millisecond)
-				}
-				c.driver.Sleep(2 * time.Second)
-				if slowest := max(gentle.slowest, outside.slowest); slowest > 40*time.Millisecond {
-					c.fail("scenario", "a gentle writer, or one of other keys, waited %v", slowest)
-				}
-				job := c.await(id, 40*time.Second)
-				t.Logf("it took %v, and the slowest call %v", c.world.Now()-began, busy.slowest)
-				if c.driver.Sleep(50 * time.Millisecond); job.Attempt != 1 || busy.slowest > longestWait || c.ceiling != 0 {
-					c.fail("scenario", "attempt %d committed, a call took %v, and the ceiling is now %v", job.Attempt, busy.slowest, c.ceiling)
-				}
-			})
+			inChase(t, func(c *chase) { c.keepRanges(); c.catchUpWith(t, start(c)) })
 		})
+		t.Run(name+", while ranges split", func(t *testing.T) {
+			inChase(t, func(c *chase) { c.catchUpWith(t, start(c)) })
+		})
+	}
+}
+
+// catchUpWith runs the rewind beside some busy callers, none of whom may wait for over a second. Others must not be slowed.
+func (c *chase) catchUpWith(t *testing.T, busy *callers) {
+	gentle := c.call(1, 20, func() []string { return c.keys(1, chasedRanges-1) })
+	outside := c.call(2, 100, func() []string { return c.keys(1, chasedRanges) })
+	began, id := c.world.Now(), c.start()
+	for c.limited == 0 && c.world.Now() < began+4*firstReading {
+		c.driver.Sleep(100 * time.Millisecond)
+	}
+	c.driver.Sleep(2 * time.Second)
+	if slowest := max(gentle.slowest, outside.slowest); slowest > 40*time.Millisecond {
+		c.fail("scenario", "a gentle writer, or one of other keys, waited %v", slowest)
+	}
+	job := c.await(id, 40*time.Second)
+	t.Logf("it took %v, and the slowest call %v", c.world.Now()-began, busy.slowest)
+	if c.driver.Sleep(50 * time.Millisecond); job.Attempt != 1 || busy.slowest > time.Second || c.ceiling != 0 {
+		c.fail("scenario", "attempt %d committed, a call took %v, and the ceiling is now %v", job.Attempt, busy.slowest, c.ceiling)
 	}
 }
 
 func TestRewindDoesNotSlowAWriterBelowItsShare(t *testing.T) {
 	inChase(t, func(c *chase) {
+		c.keepRanges()
 		c.call(10, readingSpeed*4/10/10, func() []string { return c.keys(10, 3) })
 		if c.await(c.start(), 15*time.Second); c.limited > 0 {
 			c.fail("scenario", "%d requests set a ceiling", c.limited)
@@ -205,6 +213,7 @@ func TestRewindDoesNotSlowAWriterBelowItsShare(t *testing.T) {
 
 func TestLimitOnWritesLapsesWithoutItsCoordinator(t *testing.T) {
 	inChase(t, func(c *chase) {
+		c.keepRanges()
 		busy := c.call(20, 2*readingSpeed/10, func() []string { return c.keys(10, 3) })
 		id := c.start()
 		c.driver.Sleep(3 * firstReading)
@@ -225,6 +234,7 @@ func TestLimitOnWritesLapsesWithoutItsCoordinator(t *testing.T) {
 
 func TestRewindCatchesUpThroughSplitsAndNewLeaders(t *testing.T) {
 	inChase(t, func(c *chase) {
+		c.keepRanges()
 		c.call(20, 2*readingSpeed/10, func() []string { return c.keys(10, 3) })
 		id := c.start()
 		for i := range 6 {
@@ -246,6 +256,7 @@ func TestRewindCatchesUpThroughSplitsAndNewLeaders(t *testing.T) {
 // Each job has half of the keys of the same ranges, and the writer's transactions meet both limits.
 func TestTwoRewindsCatchUpAtOnce(t *testing.T) {
 	inChase(t, func(c *chase) {
+		c.keepRanges()
 		c.call(20, 2*readingSpeed/10, func() []string { return c.keys(10, c.world.Rand.IntN(chasedRanges)) })
 		var halves [2][]client.Span
 		for i := range chasedRanges {

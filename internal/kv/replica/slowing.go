@@ -26,6 +26,9 @@ const (
 	// A write that would wait for longer than longestSlowing, or behind more than slowedBytes, waits with its sender.
 	longestSlowing = 2 * time.Second
 	slowedBytes    = 1 << 20
+	// A transaction that has been turned back may add to a debt of so many times its age. So a crowd that meets in one range runs
+	// up a debt, and not a long wait. The debt is still at most longestSlowing of the rate.
+	debtPerWait = 3
 )
 
 // slowing has the limits of a leader, in the order of their jobs.
@@ -175,7 +178,7 @@ func (l *writeLimit) turnsBack(r *Replica, q *Request) bool {
 		}
 	}
 	// The longer one has been tried for, the more debt it may add to. So the oldest goes first, in every range that it needs.
-	if writes > 0 && l.parts.debt > l.rate*min(waited, longestSlowing).Seconds() {
+	if writes > 0 && l.parts.debt > l.rate*min(debtPerWait*waited, longestSlowing).Seconds() {
 		return q.fail(l.refusal(pb.Code_CONFLICT))
 	} else if q.GetCommit() != nil {
 		l.pass(&l.parts, writes)
