@@ -72,6 +72,25 @@ func TestAnUndoOfPutsReadsNoVersions(t *testing.T) {
 	}
 }
 
+// The range has more changes than a walk of such a node may hold.
+func TestASmallNodeReadsALargeUndoFromTheIndex(t *testing.T) {
+	t.Parallel()
+	const rows, size = 150_000, 500
+	const most = rows * size / 3
+	s := openStore(t, mvcc.Options{Dir: t.TempDir(), Memory: 2 << 30, ManualFlush: true}, began, nil)
+	p := s.overwritten(rows, size)
+	s.putScattered(rows, 5000)
+	s.options.Memory = 32 << 20
+	if read := s.readFor(p); read > most {
+		t.Errorf("it read %d bytes", read)
+	}
+	s.views[0].ChangeIndex.LastRewound(s.now)
+	fresh := s.planOf(p.Spec)
+	if read := s.readFor(fresh); read < 2*most || fresh.Account().String() != p.Account().String() {
+		t.Errorf("the account is %v, and from %d bytes of versions it is %v", p.Account(), read, fresh.Account())
+	}
+}
+
 // A key that goes back to its base may then be below zero, so that base is read.
 func TestAnUndoReadsTheBaseThatItGoesBackTo(t *testing.T) {
 	t.Parallel()

@@ -95,14 +95,19 @@ func (r *Reader) listChains(w *Walk, spans []*pb.Span) (*writesListing, *indexed
 		}
 	}
 	most := longestChain(r.engine.options.Memory)
+	room := most
 	if len(w.Only) == 0 {
-		most = spareChanges
-	} else if w.Only[0].Undone && s.Times == nil { // an undo has every seat of the node load all of a range at once
-		most = max(int(r.engine.options.Memory/memoryPerListedChange), spareChanges)
+		most, room = spareChanges, spareChanges
+	} else if w.Only[0].Undone && s.Times == nil { // an undo has every seat of the node load a part of a range at once
+		if room = max(int(r.engine.options.Memory/memoryPerListedChange), spareChanges); !w.FewBases {
+			most = room // the versions are read for their bases anyway, so sifting would gain nothing
+		}
 	}
 	l, err := r.listWrites(spans, floor, w.UpTo, s, false, most)
 	if l != nil && isSparse(l.wanted, l.size) {
 		l = nil
+	} else if l != nil {
+		l.room = l.size * room / max(l.weight, 1)
 	}
 	return l, &indexedChains{floor: floor, rewinds: rewinds}, err
 }
@@ -141,14 +146,18 @@ func (c *Cursor) openChains(spans []*pb.Span) (*changedKeys, *indexedChains) {
 	var few *sifter
 	if len(l.chunks) > 1 && l.timed {
 		few = newSifter(&store, l)
+	} else if l.size > l.room {
+		few = &sifter{span: keys.Hull(spans)}
 	}
-	for i := 0; i < len(l.chunks) && store.err == nil; i++ {
+	fits := func() bool { return few == nil || few.kept <= l.room }
+	for i := 0; i < len(l.chunks) && store.err == nil && fits(); i++ {
 		if few != nil || i%chunksPerYield == chunksPerYield-1 {
 			c.yield()
 		}
 		k.load(few.sift(store.withFacts(&l.chunks[i])), &l.chunks[i], chains.floor, c.walk.UpTo)
 	}
-	if err = store.close(); errors.Is(err, errNoFacts) {
+	if err = store.close(); errors.Is(err, errNoFacts) || err == nil && !fits() {
+		k.release()
 		return nil, nil
 	}
 	c.fail(err)

@@ -15,7 +15,8 @@ import (
 
 // sifter copies the changes of some keys, and of a few others.
 type sifter struct {
-	// keys has their hashes.
+	// The keys are those of span, or if that is nil those whose hashes are in keys.
+	span *pb.Span
 	keys timeSieve
 	// kept counts the changes that it has copied.
 	kept int
@@ -69,6 +70,13 @@ func (s *sifter) hashesOf(store *chunks, l *writesListing, testOf func(*writesCh
 	return hashes
 }
 
+func (s *sifter) wants(key []byte) bool {
+	if s.span != nil {
+		return keys.Contains(s.span, key)
+	}
+	return s.keys.passes(int64(xxhash.Sum64(key)))
+}
+
 // sift returns a reader of those changes of a body and its facts. It is valid until the next call. A nil sifter keeps them all.
 func (s *sifter) sift(b bodyReader) bodyReader {
 	if s == nil || b.facts == nil {
@@ -76,7 +84,7 @@ func (s *sifter) sift(b bodyReader) bodyReader {
 	}
 	s.last, s.body, s.facts = s.last[:0], s.body[:0], s.facts[:0]
 	for b.key = s.key[:0]; b.next(); {
-		if !s.keys.passes(int64(xxhash.Sum64(b.key))) {
+		if !s.wants(b.key) {
 			continue
 		}
 		if b.malformed = b.factsRead > len(b.facts); !b.malformed {

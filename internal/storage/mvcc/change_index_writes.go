@@ -47,6 +47,8 @@ type writesListing struct {
 	timed bool
 	// weight is size as summary.weight counts it.
 	weight int
+	// room is how many of them a walk for chains may hold at once.
+	room int
 }
 
 // errNoFacts is for a chunk that was sealed by release 0.3.0 or before, or has a version with several links.

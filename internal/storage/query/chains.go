@@ -124,13 +124,14 @@ func (c *chainsPage) walk(erased []*pb.Span) (err error) {
 	}
 	if q.Since == 0 || len(erased) == 0 {
 		w := mvcc.Walk{After: max(q.To, q.Since), Only: only, Chains: q.Since == 0 && !c.countsOnly}
+		w.FewBases = q.Rule.GetUndoes() != 0 && c.sparesBases()
 		if w.Chains && q.MayCut && q.Skip == 0 && c.end == nil {
 			if cut, err := c.cut(w); cut || err != nil {
 				return err
 			}
 		}
 		// Every key written since may hold some of an undo's writes, and only its whole chain can tell.
-		if w.FewBases = q.Rule.GetUndoes() != 0 && c.sparesBases(); w.FewBases && q.Since > q.To && len(only) == 0 {
+		if w.FewBases && q.Since > q.To && len(only) == 0 {
 			w.ChainsAfter = q.To
 		}
 		if c.takesNewRecords() {
