@@ -46,11 +46,23 @@ The last row loses: that machine was so busy that its reads counted as slow.
 
 On three real nodes of 1 GiB, with the load above and no limit on the writers, the undo committed in **3.4 s in its first attempt**, with a fence of 0.2 s. Before, it had failed two attempts after 61 s. Each is one run on a crowded machine.
 
+## A range that is too large to hold
+
+The parts of a range each loaded all its chunks, and a node of 256 MiB lets a walk hold about 170,000 changes. A range with more was read from its versions. So on such nodes the index did nothing for the first round of 4.5 million rows in twelve ranges, and beside saturating puts that undo had not committed after 150 s.
+
+| Option | Verdict |
+|---|---|
+| Limit the writers in the first round | It would give the reading at most four times the cores, and cost the writers for a minute or so. Not built. |
+| Let a walk hold more | [That stalled a small node](plans-on-disk.md), which spent its time collecting garbage. |
+| **Cut the range into parts that fit, and have each copy only its own keys' changes** | Chosen. Each part still decodes every chunk that meets it, so the work grows with the square of a range's size, up to the bound on a listing. |
+
+That undo now commits in 4 s in each of three runs, with the nodes at 214 MiB or less. `TestASmallNodeReadsALargeUndoFromTheIndex` is the test.
+
 ## What is left
 
 - A chain with an add, a rewind by tag of overwritten keys, and a preview's summary still need the versions.
 - So does a replica whose index has forgotten the rewind, as after a restart.
-- The parts of a large range each load all its chunks. So a small node, which may not load so much, reads the versions. Copying only a part's own keys would lift that eightfold.
+- So does a range with over 2 million changes since the rewind's start on a small node, and a part whose cuts were so uneven that it does not fit.
 - Reads count as slow on a starved host too. A round of few keys is then sifted, at up to twice the CPU of seeking them.
 
 ## Previews that discard or doubt

@@ -1,6 +1,16 @@
 # Rounds that converge
 
-This is the design as it stood before any of it was built, and its model is in `test/models/rounds`. [Slowing the writers](slowing-writers.md) has the limit and the loop as they were built. The states and ticks below are the model's, and measure nothing of the product.
+This is the design as it stood before any of it was built, so "today" below means release 0.6.0. Its model is in `test/models/rounds`. The states and ticks are the model's, and measure nothing of the product. Much of it was then built otherwise.
+
+| Part of [the design](#the-design) | Built | Not built |
+|---|---|---|
+| 1. The ranges | [The limit on writers, and their count](slowing-writers.md), by a probe beside the rounds. Staging with one request for each node. | Pieces that belong to the plan: a new attempt stages again. A range that refuses a fence whose rest is too large. |
+| 2. When to fence | One loop for rewinds and fixes, which fences when the rest fits. | A limit from the start: a job's first round has none. A `Since` for each range, which proved needless. |
+| 3. A plan that outlives errors | [Steps that repeat their requests](a-plan-that-outlives-errors.md). | Stretches that are taken in one by one, and rounds that stay open. |
+| 4. Each range decides its own | None of it. [A large plan goes to disk](plans-on-disk.md) instead. | Local transactions, and a graph that is divided among the nodes. |
+| 5. Fixes | [Digests of long keys, and following that survives erasures](following-a-fix.md). | A result that is kept with each staged version. Following on each range's leader. |
+
+The design took the reading's speed as given. [Making it faster](an-undo-reads-the-index.md) did more for a large undo than the limit did.
 
 ## The problem
 

@@ -35,7 +35,7 @@ The fence's patience is now at least one and a half times the last round, up to 
 
 ## The share
 
-Each row is one run of `go run -C bench . -systems ebb undo`, on pinned cores that nothing else used. The generator's 1,024 callers each wait for their answer. Before the undo they made 30,000 puts a second, and the slowest took 20 to 45 ms.
+These runs were made while an undo still read the versions. Each row is one run of `go run -C bench . -systems ebb undo`, on pinned cores that nothing else used. The generator's 1,024 callers each wait for their answer. Before the undo they made 30,000 puts a second, and the slowest took 20 to 45 ms.
 No call failed, each undo committed in its first attempt, and every row was right as of it.
 
 | Share | Seconds | Puts a second meanwhile | Their p99, ms | The slowest, ms |
@@ -59,18 +59,19 @@ A quarter is quickest, and costs these writers no more, since they spend less ti
 
 So it always commits, but a writer of twice the speed makes it take eight times the first reading, as the simulator also shows. A short trial round before the first reading could learn the speed, and is the next thing to try. The model leaves out the floors.
 
-## Beside a writer that saturates the nodes it is still slow
+## Beside a writer that saturates the nodes
 
-With 4.5 million rows, and callers that want 100,000 puts a second straight after the rewind, **the undo had not committed after 150 s,** in one run. No put failed.
-They made about 33,000 a second for 105 s, and then fell steadily to 13,000. That curve fits a first round of about 65 s, which had no limit, and a second that was still reading its 2.3 million writes. The log was not kept.
+With 4.5 million rows, and callers that want 100,000 puts a second straight after the rewind, the undo had not committed after 150 s. I blamed the first round, which has no limit, and left two designs to try: the trial round above, and a limit in the first round while the nodes are busy.
 
-The likely cause is that saturating traffic leaves the reading only its least share of the cores, and the limit comes too late to change that. The model says that it commits in the end, which was not seen.
-Two designs are left to try: the trial round above, and a limit in the first round while the ranges' nodes say that they are busy.
+**That was the wrong cause.** Profiles showed the reading at its least share of the cores, a quarter, but nearly all of that went on seeking versions. [The ranges were too large for a small node to read from the index](an-undo-reads-the-index.md#a-range-that-is-too-large-to-hold). With that mended the first round takes 2.9 s beside 74,000 puts a second, the undo commits in 4 s, and nobody is limited.
+
+So neither design was built, and the first round still has no limit. That matters where the versions must be read, as after a restart or for chains with adds. Beside a saturating writer such a repair still takes what the model says, which has not been measured to its end.
 
 ## Wrong guesses
 
 - The ceiling was first corrected from its own last value. But rates come two askings after the ceiling that they follow, and it swung to under half of what was right. It is now worked out from the rates alone.
 - Transactions that were turned back first took their chance, and one waited 4.3 s in the simulator. Now the older may add to a larger debt, and the slowest took about 1 s.
+- That debt was first as much as the rate allows in the transaction's age. The slowest call then took 1.06 s, and the test's bound was raised from 1 s to 1.6, as what a fair queue gives when all the callers meet in one range. But a crowd need not wait its debt off. With three times the age the slowest takes 0.66 s, and the bound is 1 s again. The debt is still at most two seconds of the rate.
 - The 500 writes a node first held for good. With a slow reading that left 1.5 s to the fence, against 0.2 s now.
 - The limit first ended with each attempt. Steady setbacks would then have given the writers two free rounds each time.
 

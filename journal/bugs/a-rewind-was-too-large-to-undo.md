@@ -9,7 +9,7 @@ The same happened once most of the rewound rows had been written again, and for 
 
 **Fix.** All of those [go on in a scratch file](../plans-on-disk.md), and a chain that only its own key can decide is not sent at all. A refusal no longer tells an undo to go in parts, and names a full disk if that is the reason.
 
-**A failed attempt.** With only the plan on disk the undo made no headway, since each seat of the node loaded the whole index of a range. An undo's walk now reads the versions where that index is too large.
+**A failed attempt.** With only the plan on disk the undo made no headway, since each seat of the node loaded the whole index of a range. An undo's walk now holds only [a part of it](../an-undo-reads-the-index.md#a-range-that-is-too-large-to-hold).
 
 **Cost.** A plan beyond its share of the memory is several times slower for each node that it makes, and takes disk space while it lives. That share is about half of what a plan could have before.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The ranges count the writes to the job's keys, and hold them to half of the reading's speed. The fence follows only when the rest fits in a short stall. [Slowing the writers](../slowing-writers.md) has the rule, the figures and the failed attempts.
 
-**What remains.** Beside a writer that saturates the nodes, an undo of 4.5 million rows had still not committed after 150 s, since its first round has no limit.
+**That was not enough.** Beside a writer that saturates nodes of 256 MiB, an undo of 4.5 million rows had still not committed after 150 s. The first round's lack of a limit was blamed, wrongly. Its ranges were [too large for such a node to read from the index](../an-undo-reads-the-index.md#a-range-that-is-too-large-to-hold). They are now read in parts, and it commits in 4 s.
 
-**Cost.** Those writers are slowed until the job commits. In the benchmark they made about a fifth fewer puts for 18 s, and their p99 rose from 13 ms to 145. A sender that keeps up its rate without waiting for answers will see calls time out. The limit needs cluster version 7.
+**Cost.** Those writers are slowed until the job commits. While the benchmark's undo still read the versions, they made about a fifth fewer puts for 18 s, and their p99 rose from 13 ms to 145. A sender that keeps up its rate without waiting for answers sees calls time out if it is slowed for long. The benchmark's undo is now too quick for that. The limit needs cluster version 7.
 
-**Tests.** `TestRewindCatchesUpWithAWriterThatIsFaster` and its neighbours in the simulator, `TestTheLimitOnWriters`, and `TestLargeUndoCommitsUnderHeavyWrites` with `-tags long`.
+**Tests.** `TestRewindCatchesUpWithAWriterThatIsFaster` and its neighbours in the simulator, `TestTheLimitOnWriters`, `TestASmallNodeReadsALargeUndoFromTheIndex`, and `TestLargeUndoCommitsUnderHeavyWrites` with `-tags long`.

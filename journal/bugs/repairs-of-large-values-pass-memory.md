@@ -21,4 +21,4 @@ Each figure is from one run. [An undo of puts](../an-undo-reads-the-index.md) no
 
 **Cost.** On a small node only one or two ranges of such values are read at a time, and a refused page has read its earlier keys for nothing. The peak is still 8% over `--memory`, within the quarter that the test allows. The pages of fixes take no such room.
 
-**Tests.** `TestPassesShareTheRoomForLargeValues`, and `TestRepairOfLargeValuesPassesTheMemory` with the tag `long`.
+**Tests.** `TestPassesShareTheRoomForLargeValues`, and `TestRepairOfLargeValuesKeepsToTheMemory` with the tag `long`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a repair reads the versions, and so costs what its spans hold and not what was damaged. Keys of up to 64 bytes beyond their shared prefix weigh what they did. The nodes now peak at 207 MiB, which the import had reached.
 
-**Test.** `TestRewindOfLongKeysPassesTheMemory` has the tag `long`.
+**Test.** `TestRewindOfLongKeysKeepsToTheMemory` has the tag `long`.
