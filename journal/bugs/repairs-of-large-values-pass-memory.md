@@ -21,4 +21,6 @@ Each figure is from one run. [An undo of puts](../an-undo-reads-the-index.md) no
 
 **Cost.** On a small node only one or two ranges of such values are read at a time, and a refused page has read its earlier keys for nothing. The peak is still 8% over `--memory`, within the quarter that the test allows. The pages of fixes take no such room.
 
-**Tests.** `TestPassesShareTheRoomForLargeValues`, and `TestRepairOfLargeValuesKeepsToTheMemory` with the tag `long`.
+**Long chains.** The same report had previews of four keys of 800,000 versions at 430 and 491 MiB. That no longer shows, in one run of each case. With one bad write beneath good ones, the node peaked at 209 MiB. With all of them bad, a rewind's preview took it to 256, and a revert's was refused with its limit.
+
+**Tests.** `TestPreviewsBeneathManyGoodWritesKeepToTheMemory` and `TestPreviewsOfManyBadWritesToOneKeyKeepToTheMemory` have the tag `long`, as has `TestRepairOfLargeValuesKeepsToTheMemory`. `TestPassesShareTheRoomForLargeValues` is the unit test.

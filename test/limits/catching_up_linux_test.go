@@ -29,5 +29,5 @@ func TestLargeUndoCommitsUnderHeavyWrites(t *testing.T) {
 	})
 	job, err = r.StartRewind(t.Context(), client.RewindPlan{Undo: job.ID})
 	r.must(err)
-	r.must(r.commitsWithin(10*time.Minute, job.ID))
+	r.must(r.commitsWithin(60*time.Second, job.ID))
 }

@@ -7,9 +7,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -95,7 +98,7 @@ func TestFixBesideAWriterKeepsToTheMemory(t *testing.T) {
 	}))
 }
 
-func TestRewindOfLongKeysPassesTheMemory(t *testing.T) {
+func TestRewindOfLongKeysKeepsToTheMemory(t *testing.T) {
 	r := loneNode(t, 0, 1)
 	r.writeBatches(t.Context(), "bad", 100_000, 100, func(i int) client.Write {
 		return client.Put(fmt.Appendf(nil, "row/%x", valueOf(row(i), 0, 1000)[8:]), nil)
@@ -110,7 +113,7 @@ func TestRewindOfLongKeysPassesTheMemory(t *testing.T) {
 	}))
 }
 
-func TestRepairOfLargeValuesPassesTheMemory(t *testing.T) {
+func TestRepairOfLargeValuesKeepsToTheMemory(t *testing.T) {
 	const rows = 160
 	r := loneNode(t, rows, 16)
 	for version, tag := range []string{"good", "bad"} {
@@ -126,6 +129,47 @@ func TestRepairOfLargeValuesPassesTheMemory(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+// previewLongChains gives four keys a bad write, and 800,000 more with a tag. It then previews a rewind and a revert of the bad ones.
+func previewLongChains(t *testing.T, tag string) error {
+	const rows, versions, savers = 4, 800_000, 256
+	r := loneNode(t, rows, 1)
+	r.writeBatches(t.Context(), "", rows, 1, taxedRow(1))
+	r.writeBatches(t.Context(), "bad", rows, 1, taxedRow(9))
+	var saving errgroup.Group
+	saving.SetLimit(savers)
+	for n := range versions {
+		saving.Go(func() error {
+			_, err := r.Txn(t.Context(), client.Txn{Tag: tag, Then: many(rows, func(i int) client.Write {
+				return client.Put([]byte(row(i)), fmt.Appendf(nil, `{"tax":9,"n":%d}`, n))
+			})})
+			return err
+		})
+	}
+	r.must(saving.Wait())
+	return r.passesMemoryIn(func(ctx context.Context) error {
+		bad := client.Filter{Tags: []string{"bad"}}
+		if _, err := r.Preview(ctx, client.RewindPlan{Spans: allRows, Filter: bad}); err != nil {
+			return err
+		}
+		r.Logf("the rewind's preview peaked at %d MiB", r.node(0).PeakMemory/mib)
+		_, err := r.Fixes().Preview(ctx, client.FixPlan{Spans: allRows, Filter: bad, Revert: &client.Revert{Fields: []string{"tax"}}})
+		return err
+	})
+}
+
+func TestPreviewsBeneathManyGoodWritesKeepToTheMemory(t *testing.T) {
+	if err := previewLongChains(t, "good"); err != nil {
+		t.Error(err)
+	}
+}
+
+// The revert would have to hold them all, and so is refused.
+func TestPreviewsOfManyBadWritesToOneKeyKeepToTheMemory(t *testing.T) {
+	if err := previewLongChains(t, "bad"); err == nil || !strings.Contains(err.Error(), "that a fix must judge one by one") {
+		t.Errorf("the previews ended in %v", err)
+	}
 }
 
 func TestBackupPassesTheMemory(t *testing.T) {
