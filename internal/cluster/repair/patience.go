@@ -109,12 +109,6 @@ func inStep(ctx context.Context, p *Plan, work func(context.Context) error) erro
 	} else if p.Job == 0 {
 		return p.judge(work(ctx))
 	}
-	beginStep(ctx, p, work)
-	return p.await(ctx)
-}
-
-// beginStep starts a step, and does not wait for it. None may be running.
-func beginStep(ctx context.Context, p *Plan, work func(context.Context) error) {
 	rt := p.env.Runtime
 	s := &stepTask{task: sched.NewGroup(rt), changed: rt.NewSignal()}
 	lasting, cancel := rt.WithCancel(context.WithValue(context.WithoutCancel(ctx), stepKey{}, s))
@@ -126,6 +120,7 @@ func beginStep(ctx context.Context, p *Plan, work func(context.Context) error) {
 		s.mu.Unlock()
 		s.changed.Notify()
 	})
+	return p.await(ctx)
 }
 
 // abandon ends the running step, if there is one.

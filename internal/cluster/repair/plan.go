@@ -20,7 +20,6 @@
 package repair
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"math"
@@ -335,52 +334,19 @@ func (p *Plan) Finish(ctx context.Context, fenced []Reading) error {
 	return inStep(ctx, p, func(ctx context.Context) error { return finish(ctx, p, fenced) })
 }
 
-// BeginFinish is Finish for a rewind whose fences are still coming. It returns at once, and Resume gives the result.
-// Each part is read as soon as next has returned it, until next returns none. The parts must not overlap.
-func BeginFinish(ctx context.Context, p *Plan, ranges int, next func() []Reading) {
-	beginStep(ctx, p, func(ctx context.Context) error {
-		ctx, cancel := p.env.Runtime.WithCancel(route.FanOut(ctx, ranges))
-		defer cancel()
-		var all []Reading
-		var once sync.Once
-		var first error
-		readers := sched.NewGroup(p.env.Runtime)
-		for fenced := next(); len(fenced) > 0; fenced = next() {
-			for _, r := range Unfinished(p, fenced) {
-				all = append(all, r)
-				readers.Go(func() {
-					if err := readFenced(ctx, p, r); err != nil {
-						once.Do(func() { first = err; cancel() })
-					}
-				})
-			}
-		}
-		if readers.Wait(); len(all) > 0 {
-			slices.SortFunc(all, func(a, b Reading) int { return bytes.Compare(a.Spans[0].Start, b.Spans[0].Start) })
-			noteFinished(p, all)
-		}
-		return first
-	})
-}
-
 func finish(ctx context.Context, p *Plan, fenced []Reading) error {
-	noteFinished(p, fenced)
-	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error { return readFenced(ctx, p, fenced[i]) })
-}
-
-func readFenced(ctx context.Context, p *Plan, r Reading) error {
-	return p.readChains(ctx, r, &pb.ChainsQuery{Since: p.unfinished.At})
-}
-
-func noteFinished(p *Plan, fenced []Reading) {
 	var spans []*pb.Span
 	for _, r := range fenced {
 		spans = append(spans, r.Spans...)
 	}
+	since := p.unfinished.At
 	p.read = slices.Concat(p.read[:len(p.read)-1], fenced) // the last was the unfinished one
 	if p.unfinished.Spans = keys.Subtract(p.unfinished.Spans, keys.Normalize(spans)); len(p.unfinished.Spans) > 0 {
 		p.read = append(p.read, p.unfinished)
 	}
+	return p.parallel(ctx, len(fenced), len(fenced), func(ctx context.Context, i int) error {
+		return p.readChains(ctx, fenced[i], &pb.ChainsQuery{Since: since})
+	})
 }
 
 // Unfinished returns the parts of some readings that Finish has not been given since the last Advance.

@@ -53,7 +53,7 @@ func (c *coordinator) converge(ctx context.Context, f following) error {
 		}
 		took, stall := c.rt.Mono()-began, max(baseStall+time.Duration(c.ranges)*perRange, 2*c.quick)
 		// While the rounds halve, another costs little and shortens the stall.
-		ready := (trial("once") || took < c.quick || took > last/2) && p.fits(c.rt.Mono(), stall)
+		ready := (took < c.quick || took > last/2) && p.fits(c.rt.Mono(), stall)
 		if ready && f.beforeFence != nil {
 			if err := f.beforeFence(); err != nil {
 				return err

@@ -161,9 +161,8 @@ func (c *coordinator) attempt() {
 	}
 	c.steps.Lap("begin")
 	began := c.rt.Mono()
-	last := c.newLastRound()
-	defer last.cancel()
-	r := c.fence(attempt, last)
+	last := &lastRound{coordinator: c, reading: sched.NewGroup(c.rt)}
+	r := c.fence(attempt, last.begin)
 	c.steps.Lap("fence")
 	if r.err == nil {
 		r.err = last.decide(r)
@@ -173,7 +172,6 @@ func (c *coordinator) attempt() {
 		// Only this coordinator could commit the attempt, so it need not wait for the meta range to lift the fences.
 		held := c.rt.Mono() - began
 		c.log.Info("rewind attempt failed", "attempt", attempt, "held", held, "ranges", r.Ranges, "plans_bytes", c.plans.Used(), "cause", r.detail())
-		last.cancel()
 		c.unfence(attempt)
 		last.reading.Wait()
 		c.withdraw(attempt, r.detail())

@@ -37,13 +37,11 @@ type fencing struct {
 	nameCount int
 	// conflict is the first range to refuse with one. That cuts the other calls short, and their silence is not the cause.
 	conflict trouble
-	// arrived, if set, is given each of written as it comes.
-	arrived func(repair.Reading)
 }
 
 // fence locks the spans in every range that needs it. It gives up at the first refusal.
-// What its first sweep has fenced, the last round works on meanwhile.
-func (c *coordinator) fence(attempt uint64, last *lastRound) *fencing {
+// If the first sweep is not the last, meanwhile is given the ranges that it has fenced and that must be read again.
+func (c *coordinator) fence(attempt uint64, meanwhile func([]repair.Reading)) *fencing {
 	ctx, cancel := c.rt.WithCancel(c.ctx)
 	recording := sched.NewGroup(c.rt)
 	defer recording.Wait()
@@ -75,9 +73,6 @@ func (c *coordinator) fence(attempt uint64, last *lastRound) *fencing {
 		} else {
 			r.commit = c.cfg.Clock.Stamp()
 		}
-		if n == 0 {
-			r.arrived = last.beginReading()
-		}
 		err := c.askWithin(ctx, limit, c.division, route.Question{Take: r.take, Request: func(part []*pb.Span) *pb.Request {
 			lock := &pb.Lock{Id: id, Deadline: deadline(), Age: int64(fence.Job), Spans: part, Fence: fence}
 			prepare := &pb.Prepare{Lock: lock, Holding: true, Since: since, Watched: watched}
@@ -86,7 +81,7 @@ func (c *coordinator) fence(attempt uint64, last *lastRound) *fencing {
 			}
 			return &pb.Request{Pinned: true, Op: &pb.Request_Prepare{Prepare: prepare}}
 		}})
-		if last.arrivals.end(); r.err == nil {
+		if r.err == nil {
 			r.err = err
 		}
 		slices.SortFunc(r.written, func(a, b repair.Reading) int { return bytes.Compare(a.Spans[0].Start, b.Spans[0].Start) })
@@ -100,7 +95,7 @@ func (c *coordinator) fence(attempt uint64, last *lastRound) *fencing {
 			r.err = pb.Errorf(pb.Code_INTERNAL, "a range answered without logging a fence")
 		case r.At >= r.commit:
 			if n == 0 {
-				last.beginSolving(r.written)
+				meanwhile(r.written)
 			}
 			continue
 		}
@@ -112,9 +107,7 @@ func (r *fencing) take(a route.Answer) error {
 	if a.Stamped > 0 && a.Spans != nil {
 		r.mu.Lock()
 		if r.named, r.nameCount = append(r.named, a.Spans...), r.nameCount+1; a.Response.GetPrepare().GetWritten() {
-			if r.written = append(r.written, repair.Reading{Spans: a.Spans, At: a.Response.At}); r.arrived != nil {
-				r.arrived(r.written[len(r.written)-1])
-			}
+			r.written = append(r.written, repair.Reading{Spans: a.Spans, At: a.Response.At})
 		}
 		r.mu.Unlock()
 	}

@@ -2,8 +2,6 @@ package rewind
 
 import (
 	"context"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -15,12 +13,11 @@ import (
 // fence, which makes one moment only if every fence still stands. The commit proves that, and a failure could not. So none is
 // final here: if it is real, the next attempt meets it before its fence.
 //
-// What lies beneath a fence cannot change, so each range is read as soon as its own is in, while the slowest leaders have yet to answer.
-// The plan is solved and staged once the first sweep has ended, beside the one that confirms the spared ranges.
-// If that logs more fences, their ranges are read afterwards, and the plan is solved and staged again.
+// What lies beneath a fence cannot change, so the reading begins once the first sweep has ended, beside the one that confirms
+// the spared ranges. If that logs more fences, their ranges are read afterwards, and the plan is solved again.
 //
-//	hold ──────┬─ confirm ────────┬─ decide
-//	 └─ read ──┴─ solve ── stage ─┘
+//	hold ─┬─ confirm ────────┬─ stage ── decide
+//	      └─ read ── solve ──┘
 //
 // A reading that is late costs only the attempt. It goes on once the fences are lifted: see repair.Plan.Resume.
 
@@ -33,60 +30,23 @@ type lastRound struct {
 	// ended is notified by the latest task, if there has been one. due is the monotonic time at which it is late.
 	ended sched.Signal
 	due   time.Duration
-	// verdict is that of the latest reading, and unstaged is the error of an early staging.
-	verdict, unstaged error
-	// attempting ends with the attempt, so that nothing is staged once its fences have been lifted.
-	attempting context.Context
-	cancel     context.CancelFunc
-
-	arrivals arrivals
-	// unsolved says that the plan has been given some arrivals, and not solved since.
-	unsolved bool
+	// verdict is that of the latest reading.
+	verdict error
 }
 
-func (c *coordinator) newLastRound() *lastRound {
-	l := &lastRound{coordinator: c, reading: sched.NewGroup(c.rt), arrivals: arrivals{changed: c.rt.NewSignal()}}
-	l.attempting, l.cancel = c.rt.WithCancel(c.ctx)
-	return l
-}
-
-// readsEarly is false of an undo, which must first know its timestamp: see repair.Plan.Confirm.
-func (l *lastRound) readsEarly() bool { return l.plan != nil && l.job.Rule.Undoes == 0 }
-
-// beginReading comes before the first sweep, and returns what takes its fenced ranges, or nil.
-func (l *lastRound) beginReading() func(repair.Reading) {
-	if !l.readsEarly() || trial("noearly") {
-		return nil
-	}
-	repair.BeginFinish(l.ctx, l.plan, l.division.Ranges, l.arrivals.next)
-	return func(fenced repair.Reading) {
-		l.cfg.Clock.Forward(fenced.At)
-		l.unsolved = true
-		l.arrivals.add(fenced)
-	}
-}
-
-// beginSolving follows the first sweep, unless that is the last.
-func (l *lastRound) beginSolving(fenced []repair.Reading) {
-	if !l.readsEarly() {
+// begin starts to read some fenced ranges. An undo does not, since it must first know its timestamp: see repair.Plan.Confirm.
+func (l *lastRound) begin(fenced []repair.Reading) {
+	if l.plan == nil || l.job.Rule.Undoes != 0 {
 		return
 	}
 	l.steps.Lap("fence")
-	l.start(func(ctx context.Context) {
-		if err := l.plan.Resume(ctx); err != nil {
-			l.verdict = l.solve(ctx, err)
-		} else if l.read(ctx, fenced); l.verdict == nil && !trial("nostage") {
-			l.unstaged = l.plan.Stage(ctx, l.staged)
-		}
-	})
+	l.start(func(ctx context.Context) { l.read(ctx, fenced) })
 }
-
-func trial(name string) bool { return strings.Contains(os.Getenv("TRIAL"), name) }
 
 // start runs a reading.
 func (l *lastRound) start(read func(context.Context)) {
 	l.ended, l.due = l.rt.NewSignal(), l.rt.Mono()+l.patience()
-	ctx, cancel := l.rt.WithTimeout(l.attempting, l.patience()+lastMoment) // so that await finds it late
+	ctx, cancel := l.rt.WithTimeout(l.ctx, l.patience()+lastMoment) // so that await finds it late
 	l.reading.Go(func() {
 		defer l.ended.Notify()
 		defer cancel()
@@ -105,16 +65,14 @@ func (l *lastRound) await() bool {
 	return true
 }
 
-// read adds to the plan whichever of some ranges it lacks, and solves it if it has gained any.
+// read adds to the plan whichever of some ranges it lacks.
 func (l *lastRound) read(ctx context.Context, fenced []repair.Reading) {
-	var err error
-	if fenced = repair.Unfinished(l.plan, fenced); len(fenced) > 0 {
-		err = l.plan.Finish(ctx, fenced)
-	} else if !l.unsolved {
+	if fenced = repair.Unfinished(l.plan, fenced); len(fenced) == 0 {
 		return
 	}
+	err := l.plan.Finish(ctx, fenced)
 	l.steps.Lap("read")
-	l.verdict, l.unsolved = l.solve(ctx, err), false
+	l.verdict = l.solve(ctx, err)
 }
 
 // decide follows the last sweep of the fence, and returns nil if the attempt may commit at its timestamp.
@@ -122,8 +80,6 @@ func (l *lastRound) decide(r *fencing) error {
 	switch {
 	case !l.await():
 		return errReadLate
-	case l.unstaged != nil: // the plan takes the ranges to have been told
-		return l.unstaged
 	case l.fix != nil:
 		return l.decideFix(r.written, r.commit)
 	case !l.job.Rule.Selective():
