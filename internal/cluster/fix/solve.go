@@ -77,8 +77,7 @@ func (s *solver) add(k *pb.FixKey) {
 		if s.addClaim(r, key, c); !c.Add {
 			r.is, anyPut = r.is|hasPut, true
 		}
-		anyPut = anyPut || c.Created // All the adds that made a key go by one deletion.
-		s.claims = append(s.claims, revert.Claim{Txn: c.Transaction, Put: !c.Add || c.Created})
+		s.claims = append(s.claims, revert.Claim{Txn: c.Transaction, Put: !c.Add})
 	}
 	if anyPut && len(s.claims) > 1 || len(k.Links) > 0 {
 		s.noteContention(k, key)

@@ -127,23 +127,19 @@ func (r *reverter) judge(c *mvcc.Cursor) (fixed, error) {
 		return fixed{FixKey: k}, nil
 	}
 	changes := r.decide(c.Key(), k, base)
-	if changes && r.createdByAdds(c, k, base) {
-		for _, claim := range k.Claims {
-			claim.Created = true
-		}
-		k.Exists, k.Value = false, nil
+	if changes && r.createdByAdd(c, base) {
+		k.Claims[0].Created, k.Exists, k.Value = true, false, nil
 	}
 	return fixed{FixKey: k, changes: changes}, nil
 }
 
-// createdByAdds reports whether the key was absent at the fix's time, and has since had only adds that go. A reading that begins later finds the same.
+// createdByAdd reports whether the key was absent at the fix's time, and has had one add since. A reading that begins later finds the same.
 // A key that a rewind had removed does not count, since a deletion would keep that rewind's undo from bringing its adds back.
-func (r *reverter) createdByAdds(c *mvcc.Cursor, k *pb.FixKey, base pastWrite) bool {
-	stays := func(claim *pb.FixClaim) bool { return !claim.Add || claim.State != pb.FixClaim_FREE }
-	if len(r.past) != len(k.Claims) || base.Kind != chain.Absent || slices.ContainsFunc(k.Claims, stays) {
+func (r *reverter) createdByAdd(c *mvcc.Cursor, base pastWrite) bool {
+	if len(r.past) != 1 || r.past[0].Kind != chain.Add || base.Kind != chain.Absent {
 		return false
 	}
-	below := c.AsOf(r.past[0].At - 1)
+	below := c.Before(r.beneathOwn(r.query.Fix, c))
 	return below.At <= r.query.To && c.Load(below).RewoundTo == 0
 }
 
