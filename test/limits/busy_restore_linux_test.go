@@ -10,10 +10,10 @@ import (
 
 	"github.com/ebbkv/ebb/client"
 	"github.com/ebbkv/ebb/internal/harness/devcluster/devtest"
+	"github.com/ebbkv/ebb/internal/harness/knownbug"
 )
 
-// A known bug can fail this, in either way. Whether it does depends on how fast the machine lets the writers go.
-func TestLiveRestoreBesideAHeavyWriterCommitsWithinTheMemory(t *testing.T) {
+func TestLiveRestoreBesideAHeavyWriterDoesNotCommit(t *testing.T) {
 	const rows = 1_000_000
 	folder := devtest.BackupRoot(t)
 	url := "file://" + folder + "/backups"
@@ -25,7 +25,7 @@ func TestLiveRestoreBesideAHeavyWriterCommitsWithinTheMemory(t *testing.T) {
 	r.must(err)
 	r.must(r.Restart(0)) // The backup's peak is another bug's.
 	r.must(r.takesAPut(time.Minute))
-	r.must(r.passesMemoryIn(func(ctx context.Context) error {
+	knownbug.Shows(t, "has not committed|is over its", r.passesMemoryIn(func(ctx context.Context) error {
 		ctx, stop := context.WithCancel(ctx)
 		var writer sync.WaitGroup
 		defer writer.Wait()

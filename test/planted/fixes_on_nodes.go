@@ -33,6 +33,9 @@ func init() {
 		{name: "fix: it waits for ever on full disks", unit: "TestFixThatFillsTheDisksIsRefusedAndDropsItsPieces", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.persist", "!pb.Is(err, pb.Code_DISK_FULL)", "true"},
 		}},
+		{name: "fix: a failed one stays in the log", unit: "TestLogGivesWayOnceAFixHasFailedOnFullDisks", unitIn: "harness/sim", edits: []edit{
+			{"kv/store.logGivesWay", "s.shared.DroppedFix.Load()", "false"},
+		}},
 		{name: "fix: a round takes every change", unit: "TestFixTakesChangesInRoundsAndKeepsThoseThatEnded", unitIn: "harness/sim", edits: []edit{
 			{"cluster/fix.listSomeChanges", "held += take(change)", "take(change)"},
 		}},

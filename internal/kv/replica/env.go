@@ -83,6 +83,8 @@ type Shared struct {
 
 	// Collected and Settled count the bytes that maintenance has freed and added.
 	Collected, Settled uint64
+	// DroppedFix says that a replica has dropped a fix's pieces, which may still be in the log. The store clears it while the disk has room.
+	DroppedFix atomic.Bool
 	// Unscrubbed is the erased keys that replicas have deleted, and that may still be in the files.
 	Unscrubbed []*pb.Span
 

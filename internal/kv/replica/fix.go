@@ -112,6 +112,7 @@ func (r fixing) dropFixes(chosen func(*pb.StagedFix) bool) {
 	for _, f := range r.fixes {
 		if f.At == 0 && chosen(f) && !r.lockTable().Contains(func(l *lock) bool { return l.Fence.GetJob() == f.Job && l.Fence.Plan == f.Plan }) {
 			r.fixes.drop(r.records(), f)
+			r.env.DroppedFix.Store(true)
 		}
 	}
 }

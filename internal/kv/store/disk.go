@@ -107,7 +107,10 @@ func (s *Store) checkLog() {
 }
 
 // logGivesWay reports whether the work that gets a disk its room back needs the log's share. Members that are behind then take snapshots.
-func (s *Store) logGivesWay() bool { return s.state.Room == pb.Room_SPENT || s.space.room.starved }
+// A fix that has failed may have filled the disk through the log, which no later write would then come to shorten.
+func (s *Store) logGivesWay() bool {
+	return s.state.Room == pb.Room_SPENT || s.space.room.starved || s.diskFull() && s.shared.DroppedFix.Load()
+}
 
 // logKeep returns how much of the log is kept for members that are behind.
 func (s *Store) logKeep() int64 {

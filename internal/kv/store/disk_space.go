@@ -95,6 +95,9 @@ func (s *Store) setRoom(measured room) {
 	d.room, s.state.Room = measured, measured.level(was)
 	s.shared.MostDeleted = measured.mostDeleted()
 	s.shared.Cramped, s.shared.MostUncollected = measured.cramped(), measured.mostUncollected(s.engine.Reclaiming())
+	if !s.diskFull() {
+		s.shared.DroppedFix.Store(false)
+	}
 	if s.state.Room != was {
 		if was == pb.Room_AMPLE {
 			s.cfg.Logger.Warn(measured.whyFull()+", so the node takes no more data", "free", measured.free)
