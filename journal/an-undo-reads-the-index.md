@@ -58,6 +58,17 @@ The parts of a range each loaded all its chunks, and a node of 256 MiB lets a wa
 
 That undo now commits in 4 s in each of three runs, with the nodes at 214 MiB or less. `TestASmallNodeReadsALargeUndoFromTheIndex` is the test.
 
+The benchmark undoes 3 million rows beside 30,000 puts a second, on three nodes of two cores and 256 MiB. Its three variants ran side by side on pinned cores, once before the change and three times after it. No put failed in the runs below.
+
+| Variant | Seconds before | Seconds after | The slowest put before, ms | After |
+|---|---|---|---|---|
+| `undo`: the callers wait | 6.15 | 1.63, 1.66, 1.66 | 200 | 104, 178, 187 |
+| `undo-open`: they do not | 5.9 | 1.60, 1.58, 1.75 | 246 | 220, 270, 171 |
+| `undo-early`: and the rewind still settles | Not measured | 3.19, 2.99, 3.35 | Not measured | 307, 942, 627 |
+
+A limit on each run's time cut off the last variant's undo before the change, and the final check of the rows in the other two, both then and in the third run after. Three more runs of those two on another machine ended with every row right, in 1.5 to 1.7 s.
+A put once took 3.2 s at the start of an undo while its rewind settled. That was not seen again, and was not explained. The worst here is close to a second, and its cause was not traced either.
+
 ## What is left
 
 - A chain with an add, a rewind by tag of overwritten keys, and a preview's summary still need the versions.
