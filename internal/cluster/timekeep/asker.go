@@ -2,6 +2,7 @@ package timekeep
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -143,6 +144,9 @@ func (a *asker) due() time.Duration {
 	waited := last.sent - a.since
 	if a.wanted > last.number || a.wantedAck > last.offer {
 		due := last.sent + min(max(leastGap, waited/overlap), longestRetry)
+		if os.Getenv("TRIAL") == "paced" {
+			due = max(due, last.sent+min(a.usual/2, 5*time.Millisecond))
+		}
 		if pause := a.relayPause(); pause > sched.BeatEvery && a.size() > directUpTo {
 			// Of the asks that come within one of its pauses a relay answers only the last, so this waits for that pause's last beat.
 			due = max(due, last.sent+pause-(time.Duration(last.offer)*time.Microsecond)%pause)
