@@ -2,7 +2,6 @@ package timekeep
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -144,9 +143,6 @@ func (a *asker) due() time.Duration {
 	waited := last.sent - a.since
 	if a.wanted > last.number || a.wantedAck > last.offer {
 		due := last.sent + min(max(leastGap, waited/overlap), longestRetry)
-		if os.Getenv("TRIAL") == "paced" {
-			due = max(due, last.sent+min(a.usual/2, 5*time.Millisecond))
-		}
 		if pause := a.relayPause(); pause > sched.BeatEvery && a.size() > directUpTo {
 			// Of the asks that come within one of its pauses a relay answers only the last, so this waits for that pause's last beat.
 			due = max(due, last.sent+pause-(time.Duration(last.offer)*time.Microsecond)%pause)

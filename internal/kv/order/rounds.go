@@ -1,7 +1,6 @@
 package order
 
 import (
-	"os"
 	"slices"
 
 	"github.com/ebbkv/ebb/internal/base/pb"
@@ -59,7 +58,7 @@ func (n *Node) HearOracle() bool {
 
 // askOracle sees to a round that has left, or will leave, after an earlier turn began.
 func (n *Node) askOracle(earlier, turn uint64) {
-	if rs := &n.rounds; len(rs.asked) == 0 || rs.asked[len(rs.asked)-1].turn < earlier && os.Getenv("TRIAL") != "one" {
+	if rs := &n.rounds; len(rs.asked) == 0 || rs.asked[len(rs.asked)-1].turn < earlier {
 		round, _ := n.Oracle.Want() // HearOracle deals with a failure
 		rs.asked = append(rs.asked, turnsRound{turn, round})
 	}

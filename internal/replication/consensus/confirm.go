@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"math"
-	"os"
 	"time"
 
 	"github.com/ebbkv/ebb/internal/replication/lease"
@@ -81,7 +80,7 @@ func (g *Group) Distant(trip time.Duration) bool {
 }
 
 // promptEcho is the longest that an echo may usually take, if it is to be waited for alone.
-var promptEcho = map[bool]time.Duration{false: 5, true: 20}[os.Getenv("TRIAL") == "patient"] * time.Millisecond
+const promptEcho = 5 * time.Millisecond
 
 // PingAll pings the prompt voters that have yet to be asked for an echo of a turn, and reports whether all the voters are prompt.
 // A round stands in for any other, so its ping would only add to whatever queue has made it slow. Heartbeats go on timing it.
