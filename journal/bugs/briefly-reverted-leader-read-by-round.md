@@ -27,7 +27,8 @@ A new leader still writes nothing until the timekeepers have its clock, and an e
 
 **What it broke.** `TestFleetWithLittleRoomRecovers` then failed on hot keys: after the zone had returned, calls took 8 s or more to be prompt, and may take 3. Behind a queue no voter is prompt, so each read pinged both and also made a round.
 A voter that a round stands in for is no longer pinged. Two other rules failed that test: sparing only voters that are near, and asking for a round only if one voter is far behind the other.
-**That scenario has less slack than it had.** It allows 55% of the packets that the calm fleet uses, and those fell from 15,000 a second to 12,500. Of seeds 1 to 6, all passed before. Now seed 4 takes 7 s.
+**That scenario has less slack than it had.** It allows 55% of the packets that the calm fleet uses, and those fell from 15,000 a second to 12,500. Of seeds 1 to 6, all passed before. Seed 4 then took 7 s, until [rounds were spaced](rounds-kept-a-short-queue-up.md).
 
 **Test.** `TestBrieflyRevertedLeaderAnswersNoRead` is the scenario that was expected to fail, and must now pass. A planted fault lets a round confirm a read again.
 The three tests that required a round to confirm a read went with the rule. The other stories of its model stay, in `sim/busy_reads_test.go`.
+One of the three also bounded the messages of busy nodes, which `TestBusyNodesShareTheirEchoesAndRounds` now does.

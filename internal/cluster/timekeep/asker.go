@@ -15,6 +15,9 @@ const (
 	// So a slow network gets several rounds in flight, and a dead one few.
 	leastGap = 200 * time.Microsecond
 	overlap  = 4
+	// A round without a relay costs two packets for each keeper, so rounds that a short queue has made slow would keep it up.
+	// They leave half of their usual time apart, but that never holds one back for more than longestWaitToLeave.
+	longestWaitToLeave = 5 * time.Millisecond
 	// A round is late after the usual time and four times its usual spread, as in TCP, but never before leastPatience.
 	leastPatience = 10 * time.Millisecond
 	// longestRetry bounds the time between two rounds while none ends.
@@ -143,7 +146,9 @@ func (a *asker) due() time.Duration {
 	waited := last.sent - a.since
 	if a.wanted > last.number || a.wantedAck > last.offer {
 		due := last.sent + min(max(leastGap, waited/overlap), longestRetry)
-		if pause := a.relayPause(); pause > sched.BeatEvery && a.size() > directUpTo {
+		if a.size() <= directUpTo {
+			due = max(due, last.sent+min(a.usual/2, longestWaitToLeave))
+		} else if pause := a.relayPause(); pause > sched.BeatEvery {
 			// Of the asks that come within one of its pauses a relay answers only the last, so this waits for that pause's last beat.
 			due = max(due, last.sent+pause-(time.Duration(last.offer)*time.Microsecond)%pause)
 		}

@@ -60,9 +60,9 @@ func TestFleetRecoversFromCongestion(t *testing.T) {
 type hardship struct{ zoneLost, hotKeys, clientsRestart bool }
 
 // endure returns an error unless calls are prompt within 3 s of the fault, and of its end.
-func (h hardship) endure(t *testing.T) (verdict error) {
+func (h hardship) endure(t *testing.T, seed uint64) (verdict error) {
 	const target = 3
-	inFleet(t, 6, 50, 0, func(f *fleet) {
+	inSeededFleet(t, seed, 6, 50, 0, func(f *fleet) {
 		c := &crowd{f: f, clients: make([]*client.Client, *crowdClients)}
 		if h.hotKeys {
 			c.only = f.world.Rand.Perm(f.ranges)[:30]
@@ -95,9 +95,17 @@ func TestFleetWithLittleRoomRecovers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if err := h.endure(t); err != nil {
+			if err := h.endure(t, 1); err != nil {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+// With this seed one node's queue stands at about 10 ms after the zone's return, which is too short for clients to be told to rest.
+func TestRoundsKeepNoShortQueueUp(t *testing.T) {
+	t.Parallel()
+	if err := (hardship{zoneLost: true, hotKeys: true}).endure(t, 4); err != nil {
+		t.Error(err)
 	}
 }
