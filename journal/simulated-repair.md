@@ -88,7 +88,8 @@ No row ever caught up twice, so the last two did the same work, and their differ
 
 **Neither gains what these trials can show, so both were reverted.** Reading early was expected to take a whole round out of the stall.
 But the last ranges to be fenced must still be read afterwards, which took 3 to 82 ms, against 72 to 253, in eight trials each. The look-up then ends at about the same time as the confirming sweep, so little is left for the staging to overlap.
-That is perhaps 0.1 s, where one stall differs from the next by 0.2. It would cost a second way to read, and a plan that is at work while its fence may yet fail.
+The gain is perhaps 0.1 s, where one stall differs from the next by 0.2. It would cost a second way to read, and a plan that is at work while its fence may yet fail.
+Together they passed the simulator's scenarios and 800 seeds. No trial had a pause after its preview.
 
 ## What stands in the way
 
