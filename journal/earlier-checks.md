@@ -61,4 +61,5 @@ These ran side by side on one virtual machine of 32 cores. The two commits diffe
 - The simulator is blind to size, threads and the transport. It accepts a history that says that its oldest versions have expired. Where history outside the spans has gone, it accepts a refusal, or with `cut` an extra cut, of a transaction that wrote there.
 - On a machine with three or more times as much work as cores, the black-box test often misses its limits, above all over HTTP with a node that loses packets or has a wrong MTU. Callers that hang up [make it much worse](callers-that-hang-up.md).
 - Under faults, nothing checks that a live restore has exactly one audit entry, or that it names keys which are erased while it runs. No test expires its backups in mid-run, and the storm accepts a missing file when it races an expiry.
+- A repair that must read versions may take minutes beside [a writer that saturates the nodes](slowing-writers.md#beside-a-writer-that-saturates-the-nodes). The undo of an undo of 1.6 million keys once read for 78 s on a very crowded machine, where the undo took 5.
 - Suspected from reading, and not yet tried: that two copies which claim a node in the same second are both refused; that repeated restarts, or short keys before long ones, let a deletion spend a full disk; a real container's memory limit; and the memory of a small node with hundreds of GB.
