@@ -33,7 +33,9 @@ func (s *Service) Confirm(ctx context.Context, call *pb.Call, c *pb.ConfirmRecov
 			}
 		}
 		if c.Repairs {
-			rewind.ConfirmRepairs(tx)
+			if err := rewind.ConfirmRepairs(tx); err != nil {
+				return err
+			}
 		}
 		if c.Checks {
 			check.Confirm(tx)

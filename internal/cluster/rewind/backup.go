@@ -20,7 +20,9 @@ func BackedUp() []string {
 // is not in the data at all. It stays on record as cancelled, so that its id and its token never come to mean another rewind.
 // The erasures count as purged there, so their values must not arrive in its expression.
 func RestoreRecord(r *pb.MetaRecord, at int64, erasures []*pb.Erasure) error {
-	if !strings.HasPrefix(string(r.Key), jobPrefix) {
+	if string(r.Key) == lostRepairsKey {
+		return restoreDoubt(r, at)
+	} else if !strings.HasPrefix(string(r.Key), jobPrefix) {
 		return nil
 	}
 	job := new(pb.Job)
