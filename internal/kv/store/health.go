@@ -133,9 +133,9 @@ func (s *Store) watchDisk() {
 		if path, looks := s.disk.calls.Look(); time.Duration(looks)*lookEvery >= hungAfter {
 			hung = &ailment{standAside, fmt.Sprintf("has a disk that does not answer (%s)", path)}
 		}
-		// Every leader waits for a node that is swamped, but none should for one that is slow.
+		// Every leader waits for a node that is swamped, but none should for one that is slow, unless a range cannot do without it.
 		pressure, was := s.engine.Pressure(), s.ailments[swampedEngine].Load()
-		if s.slow() && pressure >= swampedAt || was != nil && pressure >= 1 {
+		if (s.slow() && pressure >= swampedAt || was != nil && pressure >= 1) && !s.links.holdsQuorum.Load() {
 			swamped = &ailment{standAside, "is slow, and has fallen far behind with its writes"}
 		}
 		s.ail(hungDisk, hung)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ebbkv/ebb/internal/base/pb"
 	"github.com/ebbkv/ebb/internal/base/sched"
+	"github.com/ebbkv/ebb/internal/replication/consensus"
 )
 
 // A link with a wrong MTU carries heartbeats and loses data. A node with only such links would keep its leases
@@ -53,6 +54,8 @@ type linkState struct {
 	passed  atomic.Uint64
 	// stalling says that most links, and at least two, stalled in their last tests.
 	stalling atomic.Bool
+	// holdsQuorum says that the node is slow and behind with its writes, and that some range has a quorum only with it.
+	holdsQuorum atomic.Bool
 	// narrow lists the nodes at the far ends of narrow links.
 	narrow atomic.Pointer[[]uint32]
 }
@@ -156,6 +159,12 @@ func (ls links) needs(rg *pb.Range, self uint32) bool {
 		}
 	}
 	return votes && (anyAnswers || !shared)
+}
+
+// quorumNeeds reports whether the voters of a range that answer make a quorum with this node, and none without it.
+func (ls links) quorumNeeds(rg *pb.Range, self uint32) bool {
+	answers := func(node uint32) bool { return node != self && ls[node].silences < goneAfter }
+	return !consensus.QuorumOf(rg, answers) && consensus.QuorumOf(rg, func(node uint32) bool { return node == self || answers(node) })
 }
 
 // linkWatch is the task that tests the links. Each test has a task of its own, so that a slow link holds up no other.
@@ -319,15 +328,20 @@ func (s *Store) AnswerLinkTest(test *pb.Control_TestLink) *pb.Control_TestLink {
 	}
 }
 
+// anyRange reports whether something holds for one of the node's ranges.
+func (w *linkWatch) anyRange(holds func(rg *pb.Range, self uint32) bool) (found bool) {
+	_ = w.loop.onLoop(func() { // it fails only as the store closes
+		for r := range w.loop.replicas.all() {
+			found = found || holds(r.Range(), w.cfg.Node)
+		}
+	})
+	return found
+}
+
 func (w *linkWatch) judgeLinks(known links) {
-	choked, needed := known.mostFailed(narrowAfter), false
-	if choked {
-		_ = w.loop.onLoop(func() { // it fails only as the store closes
-			for r := range w.loop.replicas.all() {
-				needed = needed || known.needs(r.Range(), w.cfg.Node)
-			}
-		})
-	}
+	choked := known.mostFailed(narrowAfter)
+	needed := choked && w.anyRange(known.needs)
+	w.links.holdsQuorum.Store(w.slow() && w.engine.Pressure() >= 1 && w.anyRange(known.quorumNeeds))
 	w.links.suspect.Store(known.mostFailed(1))
 	w.links.stalling.Store(known.most(func(l link) bool { return l.stalled }))
 	var narrow []uint32

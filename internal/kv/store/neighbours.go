@@ -189,7 +189,7 @@ func (s *Store) greet(n *neighbour) bool {
 		h.Bound, h.Duration = 0, 0
 	}
 	h.ResendClosed = !n.closed.Synced() || !n.Is(n.boot)
-	h.Room, h.Overloaded, h.Swamped = s.state.Room, s.shared.Overloaded, s.engine.Pressure() >= swampedAt && !s.slow()
+	h.Room, h.Overloaded, h.Swamped = s.state.Room, s.shared.Overloaded, s.engine.Pressure() >= swampedAt && (!s.slow() || s.links.holdsQuorum.Load())
 	h.Reluctant, h.Lag, h.Pace = s.state.Reluctant, int64(s.state.Lag), s.health.judge.Tell(n.Node, s.now())
 	s.packetFor(n).Heartbeat = h
 	return true
