@@ -26,7 +26,13 @@ Older entries use these words, which the code [has since dropped](names.md).
 
 ## Rewinds and repairs
 
-- [rounds-that-converge](rounds-that-converge.md): A model of the rounds and the fence, and a design, not yet built, by which every repair commits under traffic.
+- [rounds-that-converge](rounds-that-converge.md): A model of the rounds and the fence, and a design by which every repair commits under traffic. The next five entries say what was built.
+- [slowing-writers](slowing-writers.md): How a repair limits the writers of its keys, and when it fences.
+- [a-plan-that-outlives-errors](a-plan-that-outlives-errors.md): Steps that repeat their requests, staging by node, and why pieces still belong to the attempt.
+- [an-undo-reads-the-index](an-undo-reads-the-index.md): Values that cannot matter, and sifting the index for later writes.
+- [plans-on-disk](plans-on-disk.md): Lists that go on in a scratch file, in place of ranges that decide alone.
+- [following-a-fix](following-a-fix.md): Digests of long keys, rounds of bounded size, and one seek for each changed key.
+- [the-jobs-node](the-jobs-node.md): Which node plans a repair, and when the work moves.
 - [adds-say-what-they-reverse](adds-say-what-they-reverse.md): Why no add is taken back twice, and what became of the rule over the jobs' records.
 - [rules-of-counters-in-the-ranges](rules-of-counters-in-the-ranges.md): Why ranges log the declaration, which other settings an old disk could forget, and how a recovery holds counters.
 - [safe-advice](safe-advice.md): An offer chooses only the known damage, and a claim about loss comes from a count.
@@ -108,6 +114,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 - [last-resort-recovery](last-resort-recovery.md): How a range comes back from one replica, and what the simulator found.
 - [erasure](erasure.md): Why keys are hidden at once and deleted later, why spans stay closed, and where values hide on disk.
 - [losing-a-zone](losing-a-zone.md): What the survivors spent their time on.
+- [resting-leaders](resting-leaders.md): Why leaders moved so often on hosts that withhold CPU, and the rule that gained nothing.
 - [leaders-at-rest](leaders-at-rest.md): Leaders that start even, and then stay.
 - [repeating-init](repeating-init.md): Why a repeated `init` fails unless it is given `--if-needed`.
 - [backups](backups.md): A backup as a read of versions, a store without locks, and loading replicas before they exist.
@@ -199,7 +206,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 - [failover](failover.md): Failover, and the length of a lease. **Partly superseded:** the scout by [failover-floor](failover-floor.md).
 - [failover-floor](failover-floor.md): What a promise's length protects, and one probe for each range.
 - [confirming-reads](confirming-reads.md): Confirming reads by echo, and what that costs.
-- [reads-by-round](reads-by-round.md): A round of the timekeepers stands for the echoes of a busy node.
+- [reads-by-round](reads-by-round.md): A round of the timekeepers stands for the echoes of a busy node. **Superseded:** deleted, since it missed brief reverts.
 - [fresh-memory](fresh-memory.md): Gets that use their memory again, and code in huge pages, but not the heap.
 - [cluster-time](cluster-time.md): Cluster time, and what a lease's promise is worth. **Partly superseded:** its steering and its wait at a start by [wall-clocks](wall-clocks.md).
 - [wall-clocks](wall-clocks.md): Cluster time that a few wall clocks cannot move.
@@ -261,14 +268,17 @@ Older entries use these words, which the code [has since dropped](names.md).
 
 ## Measurements
 
+- [simulated-repair](simulated-repair.md): The repair on 300 simulated nodes: where its time goes, each change's gain, and what stands in the way.
+- [slowest-requests](slowest-requests.md): Each stage of the typical request and the slowest 1%, changes to the poller, and why the held rate did not rise.
+- [waits-in-the-engine](waits-in-the-engine.md): The slowest 1% laid beside collections, commits, flushes and syncs, and why marking stays.
 - [repair-results](repair-results.md): What is known of each of the repair's misses.
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
-- [the-hard-case](the-hard-case.md): Four runs on slow disks, from undos that did not commit to one of 301 GB that did, and reading ahead in runs.
+- [the-hard-case](the-hard-case.md): The runs on slow disks, from undos that did not commit to those that did, and reading ahead in runs.
 - [the-large-undo](the-large-undo.md): Why that undo never committed: look-ups inside the fence, lost plans and the coordinator's memory.
 - [the-undos-caches](the-undos-caches.md): Spreading over all nodes what grew with the rewind on its undo's coordinator.
 - [slice-of-thirty-six](slice-of-thirty-six.md): Credits and the gateway on 36 real servers, through the loss of a zone.
 - [where-the-time-goes](where-the-time-goes.md): The full load and the repair on 300 real servers, phase by phase.
-- [stragglers](stragglers.md): Asking other replicas for the last pages, and why starved nodes cannot all lead nothing. **Partly superseded:** asking twice by [smaller-core](smaller-core.md).
+- [stragglers](stragglers.md): Asking other replicas for the last pages, and why starved nodes cannot all lead nothing.
 - [rehearsal-on-thirty-machines](rehearsal-on-thirty-machines.md): What 42 nodes showed before the large run.
 - [cost-of-the-fixes](cost-of-the-fixes.md): What the fixes after 0.4.0 cost in speed, availability and formats.
 - [one-turn](one-turn.md): Where a request's time goes, a sync that the turn starts, and why a direct write to the log gains nothing.
