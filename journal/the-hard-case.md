@@ -222,3 +222,63 @@ The [rounds](rounds-that-converge.md) have changed too. One machine cannot give 
 2. Is every key right as of before the overwrite, before the rewind, after it, and after the undo?
 3. Does any node of a release's build pass its `--memory`?
 4. Do writes still time out while the rewind settles, and what do they wait for? Do the bulk writes get by with a minute's patience?
+
+## The fifth run
+
+It failed in the overwrite, at `12a73a08`, and took 64 core-hours. [One node that compacted slowly](bugs/a-node-that-compacts-slowly-stopped-its-ranges.md) had two ranges refuse a write for over a minute.
+The earlier runs' five minutes of patience may have hidden that. The drill's report survived the failure, and each node's gauges showed the cause.
+
+Two other things showed. Nodes 49 and 51 were both slow, and both hold replicas of the same ranges. While one played dead and the other was far behind, nine ranges had no leader for over 20 s.
+And a node that was two minutes behind refused the snapshot of a range's new half for minutes, since it had yet to apply the split. Neither was followed up.
+
+## The sixth run: the default undo passes
+
+It had that fix, at `b79f050d`, and took 144 core-hours. There were 54 servers and 11 load machines of four cores, 198 million invoices, and 54,000 operations a second. The caps came after the overwrite, as before.
+The hosts were poor: 11 to 14 of the nodes were slow whenever I looked, and led nothing. Each figure is from this one run.
+
+**None of 1.12 billion answers was wrong.** Those include every invoice as of before the overwrite, just before the rewind, the rewind and the undo, and all 220 million keys at the end.
+No node passed 3,501 MiB of its 4,096, and the undo's plan took 341 MB.
+
+| Step | Took | The hardware's least | Earlier, on 54 servers | Failed calls | A put's p99, where the calm's was 64 ms |
+|---|---|---|---|---|---|
+| The overwrite | 368 s | | | **14,319** | 1.6 s |
+| Activity, preview and rewind by tag | 0.9, 11.0 and 3.9 s | 3.3 s | 1.0, 12.1 and 3.9 s | 0 | 196 ms |
+| The rewind, through 106 splits and a leader's death | 1.8 s | 0.02 s, and an election | 1.1 and 1.3 s | 0 | 582 ms |
+| Settling, with another death and two readings of everything | 632 s | 78 s | 530 and 784 s, with one reading | 0, from 27,455 | 102 ms |
+| **The undo, which keeps transactions whole** | **38.6 s, in one attempt** | 3 s | Never; 154 s for one that cut, on 72 | 0 | 114 ms |
+| Reading as of before; the rewind; the damage; the undo | 176; 143; 134; 187 s | 27 s | 138 to 297 s | 0 | |
+
+The undo's least is no longer a reading of the tables, since it [reads the index](an-undo-reads-the-index.md). It is a guessed 0.2 µs for each of 200 million writes in each of two passes, on the half of 54 nodes' cores that was idle, which is 0.7 s, and five rounds of about half a second.
+The other leasts are counted as in the second run.
+
+| Phase, in seconds | Half | 90% | Last | Why the last were last |
+|---|---|---|---|---|
+| The preview's reading | 10.1 | 10.4 | 10.7 | No tail: every disk was at its cap. |
+| Settling | 432 | 558 | 630 | Three of the last five had 26 to 51% of their CPU withheld, against 4% in the first half. For the other two it is not known. |
+| The undo's first reading | 13.2 | 16.7 | 19.7 | Node 54 had a third more work than the median node, by the time that it held requests. |
+| Summing its slices | 9.0 | 9.5 | 10.3 | No tail |
+| Three more rounds, of 263,000, 27,000 and 7,000 writes | | | 3.3, 0.8 and 0.6 | Each began with 0.4 to 0.9 s on the job's own node. |
+| The stall | | | 0.55 | 0.26 of it passed on the job's node, before the last staging. |
+
+| The median server's cores | In Ebb | The tunnel that sends | Other work | Waiting for the disk | Withheld | Idle | Disk operations; MiB read; written, a second |
+|---|---|---|---|---|---|---|---|
+| Calm, with no caps | 20% | 9% | 13% | 2% | 5% | 47% | 2,000; 0; 15 |
+| The overwrite, with no caps | 47% | 9% | 14% | 1% | 3% | 21% | 1,800; 4; 161 |
+| The preview | 30% | 8% | 10% | 24% | 6% | 13% | 4,200; 53; 6 |
+| Settling, until half had | 42% | 8% | 11% | 5% | 6% | 23% | 2,200; 23; 93 |
+| The undo's first reading, beside a scan | 40% | 9% | 12% | 3% | 2% | 28% | 3,200; 32; 18 |
+
+![The sixth run. The overwrite is from 54 to 422 s, the rewind at 518 s, and the undo from 1,152 to 1,191 s.](the-hard-case-sixth-run.svg)
+
+**The undo slowed no writer.** They wrote 8,000 keys a second, and its lowest limit was 23,000. So this run does not test the limit.
+
+**No write timed out while the rewind settled.** No node had over 14 sublevels, where writes are refused from 24. That supports [the suspected cause](bugs/settling-had-writes-refused.md) of the earlier failures.
+
+**The overwrite still fails calls.** It runs as fast as the nodes take it, and ordinary writes are refused along with its batches. Three times a node was judged slow by the new measure, and no batch waited for a minute.
+
+### What stands in the way
+
+- **Settling** still flushes 4.6 GB and compacts 34 on the median node, which is 300 s of its disk. Tables that go straight into a low level have not been tried.
+- **The cold preview** makes 2.6 reads of the disk for each key, and [tuning would save a quarter](waits-in-the-engine.md).
+- **The undo** spends 20 s on its first reading and 10 on sums, with a quarter of the cores idle. I did not find whether the budget or the scan beside it holds it back. Each later round has half a second of work on one node, which probably sifts all the exceptions again.
+- **The drill's meeting before the rewind took 24 s,** as an earlier one took 66. Each worker had just begun its scan of the past, and a meeting is a small scan. So small scans may queue behind large ones. I did not check.
