@@ -26,7 +26,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 
 ## Rewinds and repairs
 
-- [rounds-that-converge](rounds-that-converge.md): A model of the rounds and the fence, and a design by which every repair commits under traffic. The next five entries say what was built.
+- [rounds-that-converge](rounds-that-converge.md): A model of the rounds and the fence, a design by which every repair commits under traffic, and which parts of it were built.
 - [slowing-writers](slowing-writers.md): How a repair limits the writers of its keys, and when it fences.
 - [a-plan-that-outlives-errors](a-plan-that-outlives-errors.md): Steps that repeat their requests, staging by node, and why pieces still belong to the attempt.
 - [an-undo-reads-the-index](an-undo-reads-the-index.md): Values that cannot matter, and sifting the index for later writes.
@@ -268,7 +268,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 
 ## Measurements
 
-- [simulated-repair](simulated-repair.md): The repair on 300 simulated nodes: where its time goes, each change's gain, and what stands in the way.
+- [simulated-repair](simulated-repair.md): The repair on 300 simulated nodes: its figures, where its time goes, two tries at its stall, and what stands in the way.
 - [slowest-requests](slowest-requests.md): Each stage of the typical request and the slowest 1%, changes to the poller, and why the held rate did not rise.
 - [waits-in-the-engine](waits-in-the-engine.md): The slowest 1% laid beside collections, commits, flushes and syncs, and why marking stays.
 - [repair-results](repair-results.md): What is known of each of the repair's misses.

@@ -46,6 +46,12 @@ func (s *Shop) sums(state books) (sums [customers]int) {
 type expected struct {
 	writers map[[2]string]*client.CheckWriter
 	listing []string
+	// excused counts each writer's breaks in groups where the transaction gave a row its missing amount. They freeze nobody.
+	excused map[[2]string]uint64
+}
+
+func newExpected() *expected {
+	return &expected{writers: map[[2]string]*client.CheckWriter{}, excused: map[[2]string]uint64{}}
 }
 
 func (e *expected) note(event client.FeedEvent, what string, isBreak bool) {
@@ -65,12 +71,15 @@ func (e *expected) note(event client.FeedEvent, what string, isBreak bool) {
 
 // replay applies a whole commit to the books, and notes what the two checks must make of it.
 func (s *Shop) replay(state books, event client.FeedEvent, tax, sum *expected) {
-	before := s.sums(state)
+	before, mended := s.sums(state), map[int]bool{}
 	for _, w := range event.Writes {
 		key := string(w.Key)
 		old, existed := state[key]
 		_, _, wasTaxed, wasJudged := s.read(key, old)
-		_, _, taxed, judged := s.read(key, w.After.Value)
+		customer, _, taxed, judged := s.read(key, w.After.Value)
+		if existed && !wasJudged && w.After.Exists && judged {
+			mended[customer] = true
+		}
 		if delete(state, key); w.After.Exists {
 			state[key] = w.After.Value
 		}
@@ -85,6 +94,9 @@ func (s *Shop) replay(state books, event client.FeedEvent, tax, sum *expected) {
 		if was := before[customer]; after != was {
 			worse := max(after, -after) > max(was, -was) || after*was < 0
 			sum.note(event, fmt.Sprint(customer, " by ", float64(after-was)/10), worse)
+			if by := event.Writes[0].After; worse && mended[customer] {
+				sum.excused[[2]string{by.Tag, by.User}]++
+			}
 		}
 	}
 }
@@ -101,7 +113,7 @@ type Verdict struct {
 // Judge compares the checks with the oracle, once nothing writes after a timestamp. Its error is that of a call, or ErrBehind.
 // After an erasure the oracle cannot know what the checks saw, so it demands only that they name no erased key and have frozen no good tag.
 func (s *Shop) Judge(ctx context.Context, c *client.Client, end client.Timestamp, erased []byte) (v Verdict, _ error) {
-	state, wanted := books{}, []*expected{{writers: map[[2]string]*client.CheckWriter{}}, {writers: map[[2]string]*client.CheckWriter{}}}
+	state, wanted := books{}, []*expected{newExpected(), newExpected()}
 	var commits []client.FeedEvent
 	var whole client.FeedEvent
 	for event, err := range c.Feed(ctx, s.Spans(), client.FeedOptions{From: s.Start, Until: end}) {
@@ -122,7 +134,7 @@ func (s *Shop) Judge(ctx context.Context, c *client.Client, end client.Timestamp
 		if err != nil {
 			return v, err
 		}
-		wrong := checkFreezes(check, commits, erased == nil)
+		wrong := checkFreezes(check, commits, wanted[i], erased == nil)
 		if erased == nil {
 			wrong = cmp.Or(wrong, compare(check, listing, wanted[i]))
 		} else if slices.ContainsFunc(listing, func(line string) bool { return strings.HasSuffix(line, " "+string(erased)) }) {
@@ -179,10 +191,15 @@ func compare(check client.Check, listing []string, wanted *expected) error {
 	return nil
 }
 
-// checkFreezes demands that only bad deploys are frozen, and that they write nothing more. If sure is set, each must be frozen that has had its breaks.
-func checkFreezes(check client.Check, commits []client.FeedEvent, sure bool) error {
+// checkFreezes demands that only bad deploys are frozen, and that they write nothing more. If sure is set, just those must be frozen
+// that have had their breaks, not counting the excused ones.
+func checkFreezes(check client.Check, commits []client.FeedEvent, wanted *expected, sure bool) error {
 	for _, w := range check.Writers {
-		due := isBad(w.Tag) && w.Breaks >= FreezeAfter
+		needed := uint64(FreezeAfter)
+		if sure {
+			needed += wanted.excused[[2]string{w.Tag, w.User}]
+		}
+		due := isBad(w.Tag) && w.Breaks >= needed
 		if w.Freeze != "" && !due || sure && due && w.Freeze == "" {
 			return fmt.Errorf("it is wrong about whether to freeze %+v", w)
 		}
