@@ -1,4 +1,4 @@
-# A swamped node stood aside from its ranges' last majority
+# A swamped node stood aside from its ranges' last majority (open)
 
 **Found by** an independent test of [the fix for a node that compacts slowly](a-node-that-compacts-slowly-stopped-its-ranges.md).
 
@@ -14,4 +14,4 @@ Its leases could not tell it, since it takes no packets while it stands aside.
 **What remains.** A node that has stood aside under load lacks the log of that time, and must take it at its own speed before a new leader can commit. With 15 s of bulk writes before the kill, it came back in 4 s, but gets failed for the 42 s that the test watched.
 And a node that stands aside still answers tests of its links, so two such nodes of one range do not come back for each other.
 
-**Tests.** `TestWhenAQuorumNeedsASlowNode`, and on real processes `TestASwampedNodeComesBackWhenAnotherDies`, with `-tags long`.
+**Tests.** `TestWhenAQuorumNeedsASlowNode`, and on real processes `TestASwampedNodeComesBackWhenAnotherDies`, with `-tags long`. `TestGetsWaitForTheLogThatASwampedNodeMissed`, beside that, is expected to fail.
