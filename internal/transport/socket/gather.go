@@ -47,7 +47,7 @@ type gatherer struct {
 
 // overlap notes requests that came after a beat while others were unanswered, and reports whether holding begins.
 func (g *gatherer) overlap(beat int64, n int) (begins bool) {
-	if never || g.holding || (beat+1-shift)%min(int64(sampleEvery)<<min(g.failures, 8), rarestSamples) != 0 {
+	if g.holding || (beat+1)%min(int64(sampleEvery)<<min(g.failures, 8), rarestSamples) != 0 {
 		return false
 	}
 	if g.counted != beat {
@@ -59,11 +59,11 @@ func (g *gatherer) overlap(beat int64, n int) (begins bool) {
 }
 
 // measures reports whether pass needs to know the bytes that wait at a beat.
-func (*gatherer) measures(beat int64) bool { return (beat-shift)%sampleEvery == 1 || (beat-shift)%sampleEvery == 2 }
+func (*gatherer) measures(beat int64) bool { return beat%sampleEvery == 1 || beat%sampleEvery == 2 }
 
 // pass takes a beat, and reports whether the clients are to be read. onTime says that the last was not missed.
 func (g *gatherer) pass(beat int64, onTime bool, bytes int) (read bool) {
-	switch phase := (beat - shift) % sampleEvery; {
+	switch phase := beat % sampleEvery; {
 	case phase == 0:
 	case phase == 1 && onTime:
 		g.skipped, g.early = beat, bytes
@@ -83,8 +83,7 @@ func (g *gatherer) judge(bytes int) {
 		share = float64(max(0, bytes-g.early)) / float64(max(bytes, g.early))
 	}
 	g.credit = min(max(g.credit+share-neededShare, 0), mostCredit)
-	note(g.on, g.early, bytes, share)
-	g.on = g.credit >= enough || g.on && g.credit > 0
+	g.on = g.credit >= enoughCredit || g.on && g.credit > 0
 	if g.failures++; g.credit > 0 {
 		g.failures = 0
 	}
