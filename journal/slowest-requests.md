@@ -3,7 +3,7 @@
 **Problem.** At 48,000 billing requests a second on three nodes of two cores, release 0.6.0's p99 of a get was 1.14 to 1.38 times 0.5.0's, and a put's 1.07 to 1.31. Saturated, it served 0.94 of the billing rate and 0.79 of the transfers.
 The first aim was to be level again, and the target was 1.6 times 0.5.0's [held rate](held-rate.md).
 
-**Result.** The typical get and put are a tenth quicker than 0.5.0's, and saturated transfers have won back half of their loss. **The p99 is not reliably level, and the target is missed:** the held rate is no higher than 0.5.0's.
+**Result.** [With the engine's changes](#with-the-engines-changes), the p99 is level with 0.5.0's again. Saturated transfers have won back half of their loss. **The target is missed:** the held rate is no higher than 0.5.0's.
 
 ## Where the time goes
 
@@ -68,7 +68,7 @@ Locks that list only their own members would need a new format, and were not bui
 
 ## Together
 
-These are ratios to release 0.5.0, in separate clusters that took turns, and without [the engine's changes](waits-in-the-engine.md). The last three runs are [the manual's](../docs/performance.md#the-request-path). The one before them also had rarer samples.
+These are ratios to release 0.5.0, in separate clusters that took turns, and without [the engine's changes](waits-in-the-engine.md). The last three runs had two benchmarks side by side. The one before them also had rarer samples.
 
 | | Before | After |
 |---|---|---|
@@ -86,7 +86,24 @@ These are ratios to release 0.5.0, in separate clusters that took turns, and wit
 A p99 over ten seconds depends on whether one or two stalls fall in them, so these runs cannot show a tenth. They do not show that the tail has been won back. The fit of the knobs caps each turn's outliers, so it says little of such stalls either.
 
 The other loads had one run each. Beside 0.6.0 at 1,000 requests a second a node, the plain mix and HTTP cost 1.02 of the CPU, with p99s of 0.72 to 0.95. Gets of 100 KB cost 1.04, with a p99 of 1.24.
-One caller made 1,700 requests a second, sixteen 15,100 and 128 made 49,100. Release 0.6.0 had 1,750, 11,100 and 52,000, and 0.5.0 had 1,840, 22,700 and 56,000. So sixteen callers have been slow since 0.6.0, and I have not found why.
+One caller made 1,700 requests a second, sixteen 15,100 and 128 made 49,100. Release 0.6.0 had 1,750, 11,100 and 52,000, and 0.5.0 had 1,840, 22,700 and 56,000. That looked like a loss since 0.6.0, but [0.5.0 is as slow when it is repeated](waiting-callers.md).
+
+## With the engine's changes
+
+Both sets of changes were then timed together at `a96b201c`, by someone who wrote neither. One benchmark had the whole machine, and each build took twenty turns. [The manual](../docs/performance.md#the-request-path) has the command and the times. All 12.9 million answers were right.
+
+| At 48,000 a second, in three runs | ÷ release 0.5.0 | ÷ release 0.6.0 |
+|---|---|---|
+| A get's p99 | 1.02, 0.86, 0.96 | 0.85, 0.83, 0.82 |
+| A put's p99 | 1.00, 0.84, 0.95 | 0.91, 0.89, 0.88 |
+| A transfer's p99 | 0.96, 0.88, 0.93 | 0.94, 0.99, 0.94 |
+| A list's p99 | 1.12, 0.95, 1.02 | 0.92, 0.86, 0.90 |
+| A get's p50 | 0.98, 0.96, 0.97 | 0.95, 0.94, 0.92 |
+| A put's p50 | 0.97, 0.95, 0.97 | 0.97, 0.96, 0.95 |
+| CPU | 1.01, 1.00, 0.99 | 1.08, 1.04, 1.02 |
+
+So the tail is won back, and the CPU that 0.6.0 had saved is spent. The second run flatters: 0.5.0 was slow in it. The typical request gains less than it did on half a machine.
+Every build's p99 is about half of what it was there, so these runs do not say how much the engine's changes add. The held rate was not timed again.
 
 ## What stands in the way of 1.6
 
