@@ -88,3 +88,16 @@ Three ways to shorten that were looked at, and **none was built or timed**.
 | Fence every range, and drop the confirming sweep | The reading already runs beside that sweep, and is longer. |
 | Skip the catching up after a fresh preview | It helps only a script, and moves the staging into the stall. |
 | Count the fence's round of staging in the write that begins the fence | It saves one write. But a coordinator that is reverted after that write could no longer tell that it had staged. |
+
+## A crowd of small writes
+
+Callers that wait for their answers and choose ranges at random drift into one range now and then, and each then waits for all the others there. A change of schedule elsewhere took that test's slowest call to 1.04 s, against its bound of one.
+
+| The slowest call in ms, with small writes in every range: the median of six seeds, and the worst | Ranges kept | Ranges that split |
+|---|---|---|
+| A small write waits until there is no debt | 926; 990 | 844; 1,034 |
+| It may add to a debt of three times its wait, as a transaction that is turned back may. One seed. | 4,408 | 1,986 |
+| **After 400 ms it may add to a debt of one second** | 545; 861 | 547; 993 |
+
+The second rule lost, probably because the debt soon reached the two seconds at which writes are sent back to their callers. The third lets up to a second of each range's ceiling through early.
+The test runs one seed. In the other five, four of 40 cases still had a call of 1.0 to 1.8 s. Three of those were of transactions that are anchored in other keys, which this rule does not touch.

@@ -29,6 +29,8 @@ const (
 	// A transaction that has been turned back may add to a debt of so many times its age. So a crowd that meets in one range runs
 	// up a debt, and not a long wait. The debt is still at most longestSlowing of the rate.
 	debtPerWait = 3
+	// Likewise, a small write that has waited for longWait may add to a debt of up to crowdDebt of the rate.
+	longWait, crowdDebt = 400 * time.Millisecond, time.Second
 )
 
 // slowing has the limits of a leader, in the order of their jobs.
@@ -46,7 +48,7 @@ type writeLimit struct {
 	small, batches, parts stream
 }
 
-// stream lets a write through whenever it has no debt, and then owes the whole of it.
+// stream lets a write through when its debt allows, and then owes the whole of it.
 type stream struct {
 	// debt is in writes, and negative for a credit.
 	debt float64
@@ -61,6 +63,15 @@ type stream struct {
 type slowedWrite struct {
 	*Request
 	writes, bytes int
+	since         time.Duration
+}
+
+// mayOwe returns how much of the rate may be owed as the write passes.
+func (w slowedWrite) mayOwe(now time.Duration) time.Duration {
+	if w.writes < batchWrites && now-w.since >= longWait {
+		return crowdDebt
+	}
+	return 0
 }
 
 func (l *writeLimit) streams() [3]*stream { return [...]*stream{&l.small, &l.batches, &l.parts} }
@@ -157,7 +168,7 @@ func (l *writeLimit) holdsWrite(r *Replica, q *Request) bool {
 		return q.fail(l.refusal(pb.Code_OVERLOADED))
 	}
 	q.Timeline.Enter(timeline.Admission, r.now())
-	w := slowedWrite{q, writes, q.SizeVT()}
+	w := slowedWrite{q, writes, q.SizeVT(), r.now()}
 	s.waiting, s.waitingWrites, s.waitingBytes = append(s.waiting, w), s.waitingWrites+w.writes, s.waitingBytes+w.bytes
 	r.env.Host.Wake(r)
 	return true
@@ -216,7 +227,7 @@ func (s *slowing) release(r *Replica) bool {
 					w.fail(r.NotLeader())
 				case now >= w.Deadline:
 					w.fail(l.refusal(pb.Code_OVERLOADED))
-				case s.debt > 0:
+				case s.debt > l.rate*w.mayOwe(now).Seconds():
 					return false
 				default:
 					l.pass(s, w.writes)
