@@ -271,6 +271,7 @@ Older entries use these words, which the code [has since dropped](names.md).
 - [simulated-repair](simulated-repair.md): The repair on 300 simulated nodes: its figures, where its time goes, two tries at its stall, and what stands in the way.
 - [slowest-requests](slowest-requests.md): Each stage of the typical request and the slowest 1%, changes to the poller, and why the held rate did not rise.
 - [waits-in-the-engine](waits-in-the-engine.md): The slowest 1% laid beside collections, commits, flushes and syncs, and why marking stays.
+- [waiting-callers](waiting-callers.md): The beat costs sixteen callers who wait for their answers a third of their rate, and three designs that do not ship.
 - [repair-results](repair-results.md): What is known of each of the repair's misses.
 - [three-hundred-nodes](three-hundred-nodes.md): The goal's load and its incident on 300 nodes.
 - [the-hard-case](the-hard-case.md): The runs on slow disks, from undos that did not commit to those that did, and reading ahead in runs.

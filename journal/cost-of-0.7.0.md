@@ -19,7 +19,8 @@ Each bug's own file has its cost in full. The times here are from one or two run
 | Followers [confirm every read](reads-by-round.md) again | Twelve nodes send 3.65 messages between them for a call, and not 2.65, for about a tenth more CPU. On 300 simulated nodes it is 2.46, and not 1.12. |
 | A plan's tables [can go to disk](plans-on-disk.md) | A preview that stays in memory takes 10 to 20% longer, and listing its transactions up to 30%. On disk each further transaction is several times slower. |
 | A repair asks for [the least busy node](the-jobs-node.md) | Two round trips, and 250 ms if the meta leader is down. |
-| The [poller](slowest-requests.md), and [smaller batches](waits-in-the-engine.md) | 2 to 3% of the CPU, and an estimated 1 to 2%. |
+| The [poller](slowest-requests.md), and [smaller batches](waits-in-the-engine.md) | Together, 2 to 8% of the CPU in three runs beside 0.6.0. |
+| The timekeepers' rounds keep apart | On up to 32 nodes, a write can wait up to 2.5 ms longer. That is reckoned, and not timed. |
 | Settling waits for a slow disk | 233 s against 148, where a put's p99 fell from 25 s to 0.19. |
 | Time zones come with the program | 0.4 MB. Expressions with a zone are eight times as fast. |
 
@@ -28,7 +29,7 @@ Each bug's own file has its cost in full. The times here are from one or two run
 - After a whole restore, or a recovery that may have lost draws, declared counters refuse draws until an administrator acts, even if nothing was lost.
 - After a recovery of the meta range, checks freeze nobody and keyed repairs are refused until an operator confirms each.
 - A repair [slows the writers](slowing-writers.md) of its keys to half the speed of its reading. A job that waits for a dead range keeps its plan's memory for up to ten minutes.
-- A node that [compacts too slowly](bugs/a-node-that-compacts-slowly-stopped-its-ranges.md) falls behind its ranges, which have two current copies meanwhile.
+- A node that [compacts too slowly](bugs/a-node-that-compacts-slowly-stopped-its-ranges.md) falls behind its ranges, which have two current copies meanwhile. If one of those is lost, they wait for it to catch up.
 - After a recovery of the meta range, earlier repairs cannot be undone until an operator confirms that none was lost.
 - A purge waits for the snapshots that were taken before their sender's scrub ended.
 - Indexes that compute something are built again after the upgrade.
