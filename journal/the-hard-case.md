@@ -237,6 +237,7 @@ It had that fix, at `b79f050d`, and took 144 core-hours. There were 54 servers a
 The hosts were poor: 11 to 14 of the nodes were slow whenever I looked, and led nothing. Each figure is from this one run.
 
 **None of 1.12 billion answers was wrong.** Those include every invoice as of before the overwrite, just before the rewind, the rewind and the undo, and all 220 million keys at the end.
+The reading beside the undo was as of just before the rewind. A second reader noticed that nothing then checked that an undo leaves the rewind's own moment alone, so the drill now reads that one again.
 No node passed 3,501 MiB of its 4,096, and the undo's plan took 341 MB.
 
 | Step | Took | The hardware's least | Earlier, on 54 servers | Failed calls | A put's p99, where the calm's was 64 ms |

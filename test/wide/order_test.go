@@ -38,7 +38,7 @@ var orderBuilds = []struct {
 	{"unordered", []sourceEdit{
 		{"cluster/node/order.go", `kind.CommittedAt == nil`, "true"},
 		{"kv/replica/order.go", `q.Ordered\(\) \|\| q.Meta`, "true"},
-		{"kv/order/writes.go", `n.Oracle.WantQuorumAck\(at\)`, ""},
+		{"kv/order/writes.go", `n.Oracle.WantQuorumAck\(unacked\)`, ""},
 	}},
 	{"direct", []sourceEdit{{"cluster/timekeep/routes.go", `directUpTo = \d+`, "directUpTo = 1 << 20"}}},
 	{"relayed", []sourceEdit{{"cluster/timekeep/routes.go", `directUpTo = \d+`, "directUpTo = 6"}}},

@@ -23,7 +23,7 @@ import (
 // Each is judged as soon as it has ended, so that no later failure hides it.
 //
 //	scattered damage, overwrite of all, rest, repair by tag | rewind, settling                      | undo             | its settling    | (traffic stops)
-//	                                                        | read as of before, then of the rewind | read the damage  | read as of undo | read the present
+//	                                                        | read as of before, then of the rewind | of the rewind    | read as of undo | read the present
 func (d *drill) hardCase(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -200,13 +200,13 @@ func (d *drill) rewindAll(ctx context.Context, before client.Timestamp) (rewound
 	return done, err
 }
 
-// undoAll undoes the rewind by the default rule, and returns once the data has been read as that found it and as the undo left it.
+// undoAll undoes the rewind by the default rule, and returns once the data has been read as each left it.
 // An undo that fails is only noted, so that the rest is still judged.
 func (d *drill) undoAll(ctx context.Context, repair rewound) error {
 	if err := d.announce(ctx, report.Undo); err != nil {
 		return err
 	}
-	judge := d.readPast(ctx, "the invoices before the rewind", client.Timestamp(repair.At-1))
+	judge := d.readPast(ctx, "the invoices after the rewind, beside its undo", client.Timestamp(repair.At))
 	plan := client.RewindPlan{Undo: cmp.Or(d.undoes, repair.ID), Reason: "drill: undo the repair"}
 	done, err := d.rewind(ctx, report.Undo, &d.report.UndoS, "Undid it", plan, record.Rewind{})
 	if d.report.UndoFailure = done.Failure; done.Failure != "" {
