@@ -24,6 +24,19 @@ Each bug's own file has its cost in full. The times here are from one or two run
 | Settling waits for a slow disk | 233 s against 148, where a put's p99 fell from 25 s to 0.19. |
 | Time zones come with the program | 0.4 MB. Expressions with a zone are eight times as fast. |
 
+### The ledger's repair on twelve nodes
+
+This is [the manual's benchmark](../docs/performance.md#repairing-a-ledger), four runs of each in turn on an idle machine, at `08c16579`. Cells are the median and the range.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Activity, preview and rewind, s | 0.73 (0.67–0.81) | 0.80 (0.77–0.83) |
+| The stall in the damaged keys, ms | 25 (14–28) | 31 (13–40) |
+| An undo, s | 0.53 (0.49–0.55) | 0.53 (0.52–0.55) |
+| The whole run's CPU, s | 127 (118–137) | 138 (132–150) |
+
+So a repair that was small enough already has gained nothing, and may have lost a tenth. Each of its three steps is 15 to 30 ms longer. I did not find which change did that.
+
 ## Availability
 
 - After a whole restore, or a recovery that may have lost draws, declared counters refuse draws until an administrator acts, even if nothing was lost.
